@@ -10,7 +10,9 @@ The rate is *carried*, and the exit status 0, if every count is right and freshn
 
 import argparse
 import json
+import math
 import os
+import re
 import secrets
 import signal
 import subprocess
@@ -20,6 +22,7 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -110,6 +113,12 @@ def _is_healthy(url: str) -> bool:
     return False
 
 
+def _start_of(log: str) -> int | None:
+    """The second in which the measured time began."""
+    found = re.search(r"measuring for .* from (\S+)", log)
+    return int(datetime.fromisoformat(found[1]).timestamp()) if found else None
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
@@ -130,15 +139,15 @@ def main() -> int:
     figures = json.loads(bench.stdout)
     if args.out:
         with args.out.open("a") as out:
-            print(json.dumps({"arguments": sys.argv[1:]} | figures), file=out)
-    saved, freshness_ms = figures["saved_per_s"], (figures["freshness_ms"] or {}).get("p99", float("inf"))
+            print(json.dumps({"arguments": sys.argv[1:], "start": _start_of(bench.stderr)} | figures), file=out)
+    saved, freshness_ms = figures["saved_per_s"], (figures["freshness_ms"] or {}).get("p99") or math.inf
     cores = {kind: round(each, 2) for kind, each in figures["cores"].items() if each >= 0.02}
     is_carried = figures["ok"] and freshness_ms < 1000
     print(
         f"{'carried' if is_carried else 'NOT carried'}: offered {args.rate}, saved {saved} events/s,",
         f"freshness p99 {freshness_ms} ms, acknowledgement p50 {(figures['acknowledgement_ms'] or {}).get('p50')} ms,",
         f"{1e6 * sum(figures['cores'].values()) / max(saved, 1):.2f} us an event, cores {cores},",
-        "every count right" if figures["ok"] else f"FAILED: {figures['failures']}",
+        "every count right" if figures["ok"] else f"FAILED: {figures['failures'][:3]}",
     )
     return not is_carried
 

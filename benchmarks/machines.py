@@ -1,5 +1,6 @@
 """Runs `kestrel bench` against new clusters on separate machines, of one version or of several in turn.
 
+    python -m benchmarks.machines certify SCHEDULE                                # once, if it names `certificates`
     python -m benchmarks.machines run SCHEDULE --host NAME --data DIR --out DIR   # on every machine, at the same time
     python -m benchmarks.machines report DIR...                                   # over all the --out folders
 
@@ -10,19 +11,23 @@ The machines don't talk to each other: each follows the schedule by its clock, a
     machines = ["k1", "k2", "k3"] # The first three also run etcd.
     nodes = 2                     # on each
     generators = ["g1", "g2"]
+    certificates = "/opt/tls"     # Copy this folder to every machine.
 
     [[runs]]
     name = "new-600"
     kestrel = "/opt/new/bin/kestrel"
     flags = "--scale 1.5 --duration 60s --seed 1"
+    tls = true
+    spread = { a0 = 4 }           # Logs for an advertiser's partition, from before the load.
 
-Nothing is encrypted, so use a network of your own.
+Etcd's traffic is not encrypted, so use a network of your own.
 """
 
 import argparse
 import asyncio
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -34,12 +39,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import psutil
 from msgspec import Struct
 
-from benchmarks import scrapes
+from benchmarks import profiles, scrapes
+from kestrel.bench import tls
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Load, Plan, sleep_until
 from kestrel.bench.report import figures_of
@@ -67,7 +74,11 @@ class Run(Struct, forbid_unknown_fields=True):
     """Timed as by `kestrel bench --faults`. Fault i hits machine i. `cpu` and `freeze` are applied here, and the
     others are left to whoever runs the network and the disks."""
     profile: bool = False
-    """Runs py-spy on each machine for a while."""
+    """Samples the stacks of nodes and serving processes, which costs them a few percent."""
+    tls: bool = False
+    partitions: int = 0
+    spread: dict[str, int] = {}
+    environment: dict[str, str] = {}
 
     @property
     def load(self) -> Load:
@@ -89,9 +100,10 @@ class Schedule(Struct, forbid_unknown_fields=True):
     runs: list[Run]
     zones: int = 0
     """Machine i is in zone i modulo this."""
+    certificates: str = ""
 
-    def gateways(self, hosts: list[str]) -> list[str]:
-        return [f"http://{host}:{PORT + 10 * node}" for node in range(self.nodes) for host in hosts]
+    def gateways(self, run: Run, hosts: list[str]) -> list[str]:
+        return [f"http{'s' * run.tls}://{host}:{PORT + 10 * node}" for node in range(self.nodes) for host in hosts]
 
 
 class Observed(Struct):
@@ -102,6 +114,7 @@ class Observed(Struct):
     usage: Measures
     counters: dict[str, float]
     metrics: dict[str, float]
+    processes: list[profiles.Used]
 
 
 @contextmanager
@@ -129,7 +142,8 @@ def etcd_command(members: list[str], host: str, data: Path) -> list[str]:
     )
 
 
-def write_machine_file(schedule: Schedule, load: Load, host: str, data: Path) -> Path:
+def write_machine_file(schedule: Schedule, run: Run, host: str, data: Path) -> Path:
+    load = run.load
     settings = {
         "etcd": [f"http://{member}:2379" for member in schedule.machines[:3]],
         "secret_file": "secret",
@@ -137,13 +151,18 @@ def write_machine_file(schedule: Schedule, load: Load, host: str, data: Path) ->
         "name": host,
         "host": "0.0.0.0",
         "advertise": host,
-        "plaintext": True,
+        "plaintext": not run.tls,
         "port": PORT,
         "nodes": schedule.nodes,
         "expected_nodes": schedule.nodes * len(schedule.machines),
         "counting.lateness": f"{load.lateness:g}s",
         "counting.ahead": f"{load.ahead:g}s",
     }
+    if run.tls:
+        certificate, key = map(str, tls.files_in(Path(schedule.certificates)))
+        settings |= {"tls.cert": certificate, "tls.key": key, "tls.ca": certificate}
+    if run.partitions:
+        settings["counting.partitions"] = run.partitions
     if schedule.zones:
         settings["zone"] = f"zone-{schedule.machines.index(host) % schedule.zones}"
     (path := data / "machine.toml").write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
@@ -179,40 +198,36 @@ async def apply_fault(plan: Plan, index: int, roots: list[int]) -> None:
         await sleep_until(end)
 
 
-async def profile(plan: Plan, root: int, path: Path) -> None:
-    await sleep_until(plan.start + 5)
-    flags = f"record --pid {root} --subprocesses --nonblocking --nolineno --rate 50 --duration 15 --format raw"
-    with running(["py-spy", *flags.split(), "--output", str(path)], Path(os.devnull)):
-        await sleep_until(plan.end)
-    subprocess.run(["gzip", path], check=False)
-
-
 async def take_part(schedule: Schedule, run: Run, began: float, host: str, data: Path, out: Path) -> None:
     plan = Plan(msgspec.structs.replace(run.load, faults=run.faults), 0, began + run.prepare_s)
     ends, usage, jobs, gateways = began + run.seconds - STOPPING_S, Measures(), [], []
     (data / "secret").touch(0o600)
     (data / "secret").write_text(schedule.secret)
+    processes: list[profiles.Used] = []
     with ExitStack() as stack:
+        stack.enter_context(patch.dict(os.environ, run.environment))
+        if run.tls:
+            os.environ[tls.CA_VARIABLE] = str(tls.files_in(Path(schedule.certificates))[0])
         if host in schedule.generators:
             jobs.append(generate(schedule, run, plan, host, data, out))
         else:
-            command = [run.kestrel, "machine", str(write_machine_file(schedule, plan.load, host, data))]
+            os.environ.update(profiles.environment(data) if run.profile else {})
+            command = [run.kestrel, "machine", str(write_machine_file(schedule, run, host, data))]
             roots = [stack.enter_context(running(command, out / f"{host}.log")).pid]
             jobs.append(watch_usage(plan, roots[:], usage))
-            index, gateways = schedule.machines.index(host), schedule.gateways([host])
+            index, gateways = schedule.machines.index(host), schedule.gateways(run, [host])
             if index < 3:
                 etcd = running(etcd_command(schedule.machines[:3], host, data), data / "etcd.log")
                 roots.append(stack.enter_context(etcd).pid)
             if index < len(run.faults):
                 jobs.append(apply_fault(plan, index, roots))
-            if run.profile:
-                jobs.append(profile(plan, roots[0], out / f"{host}.stacks"))
+            jobs.append(profiles.watch(plan, roots[0], data if run.profile else None, processes))
 
         async def observe() -> None:
             counters = scrapes.rise(lambda: kernel_counters(host), plan.start, plan.end)
             metrics = scrapes.rise(lambda: scrapes.scrape(gateways), plan.start, plan.end)
             counters, metrics, *_ = await asyncio.gather(counters, metrics, *jobs)
-            observed = Observed(host, run.faults, usage, counters, metrics)
+            observed = Observed(host, run.faults, usage, counters, metrics, processes)
             (out / f"{host}.observed").write_bytes(msgspec.msgpack.encode(observed))
 
         with suppress(TimeoutError):
@@ -221,21 +236,40 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
 
 async def generate(schedule: Schedule, run: Run, plan: Plan, host: str, data: Path, out: Path) -> None:
     kestrel = [run.generator] if run.generator else [sys.executable, "-m", "kestrel"]
-    urls = ",".join(schedule.gateways(schedule.machines))
+    urls = ",".join(schedule.gateways(run, schedule.machines))
     token = subprocess.check_output([run.kestrel, "cluster", "admin-token", data / "secret"], text=True)
     os.environ.update(KESTREL_URL=urls, KESTREL_TOKEN=token.strip())
     flags = (
         f"{run.flags} --url {urls} --shard {schedule.generators.index(host)}/{len(schedule.generators)} "
         f"--start-at {round(plan.start * 1000)} --settle {run.settle_s}s --result {out}/{host}.result"
     )
-    for command in [run.kestrel, "cluster", "wait"], [*kestrel, "bench", *shlex.split(flags)]:
-        with running(command, out / f"{host}.log") as process:
+
+    async def perform(*command: str, output: str = "log") -> None:
+        with running(list(command), out / f"{host}.{output}") as process:
             while process.poll() is None:
                 await asyncio.sleep(0.2)
 
+    async def note_status() -> None:
+        await sleep_until(plan.end - 2)
+        await perform(run.kestrel, "status", "--json", output="status")
+
+    await perform(run.kestrel, "cluster", "wait")
+    spread = (perform(run.kestrel, "cluster", "spread", name, f"--over={logs}") for name, logs in run.spread.items())
+    first_only = (*spread, note_status()) if host == schedule.generators[0] else ()
+    await asyncio.gather(perform(*kestrel, "bench", *shlex.split(flags)), *first_only)
+
+
+def read_schedule(args: argparse.Namespace) -> Schedule:
+    return msgspec.toml.decode(args.schedule.read_bytes(), type=Schedule)
+
+
+def certify(args: argparse.Namespace) -> None:
+    schedule = read_schedule(args)
+    tls.certify(Path(schedule.certificates), schedule.machines)
+
 
 def follow(args: argparse.Namespace) -> None:
-    schedule = msgspec.toml.decode(args.schedule.read_bytes(), type=Schedule)
+    schedule = read_schedule(args)
     if args.host not in (*schedule.machines, *schedule.generators):
         raise SystemExit(f"{args.schedule} does not name {args.host}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -259,6 +293,8 @@ def summary(figures: dict) -> str:
     else:
         fresh = figures["freshness_ms"]
         score = f"every count right, freshness {fresh['p50']}/{fresh['p99']} ms"
+        worst = (figures[f"worst_10s_{group}"]["freshness_p99_ms"] for group in ("largest", "others"))
+        score += ", worst 10 s: largest {} ms, others {} ms".format(*worst)
         score += f", {figures['saved_events_per_cpu_second']} for each CPU-second"
     answers, polls, replay = figures["acknowledgement_ms"], figures.get("dashboards"), figures["replay"]
     parts = [
@@ -268,6 +304,8 @@ def summary(figures: dict) -> str:
         f"refused {figures['refused_percent']}%",
         "streams moved {streams_moved} broken {streams_broken} silent {streams_silent}".format(**figures),
         f"generator late {figures['generator']['lag_p99_ms']} ms",
+        f"closed to exact {figures['closed_to_exact_ms']['p99']} ms",
+        "step" in figures and f"step {figures['step']}",
         replay and f"replayed {replay['events_per_s']}/s",
         polls and "polls {answered_per_s}/s p99 {p99_ms} ms refused {refused} failed {failed}".format(**polls),
         *("{fault} {worst_10s_p99_ms} then {after_10s_p99_ms} ms".format(**fault) for fault in figures["faults"]),
@@ -290,6 +328,25 @@ def machine_line(observed: Observed, seconds: float) -> str:
     )
 
 
+def node_lines(observed: Observed, status: dict) -> Iterator[str]:
+    roles = defaultdict(list)
+    for partition in status.get("partitions", ()):
+        for log in partition, *partition.get("stripes", ()):
+            name = f"{partition['partition']}{'s' * (log is not partition)}"
+            for replica in log["replicas"]:
+                roles[replica["state"], replica["node"]].append(name)
+    for node in sorted({used.node for used in observed.processes} - {""}):
+        own = (used for used in observed.processes if used.node == node and used.cores >= 0.02)
+        held = (f"{state} of {','.join(logs)}" for (state, name), logs in sorted(roles.items()) if name == node)
+        yield f"    {node}: {' '.join(f'{used.kind} {used.cores:.2f}' for used in own)}; {'; '.join(held)}"
+
+
+def read_status(paths: list[Path]) -> dict:
+    with suppress(StopIteration, ValueError):
+        return json.loads(next(path for path in paths if path.suffix == ".status").read_bytes())
+    return {}
+
+
 def report(args: argparse.Namespace) -> None:
     runs = defaultdict(list)
     for path in (path for folder in args.folders for path in sorted(folder.glob(f"{args.runs}/*"))):
@@ -310,7 +367,10 @@ def report(args: argparse.Namespace) -> None:
             risen = sum((Counter(observed.metrics) for observed in machines), Counter())
             print(*(f"  {line}" for line in scrapes.lines(risen, args.metrics)), sep="\n")
         for observed in machines if args.machines else ():
-            print(machine_line(observed, load.duration))
+            print(machine_line(observed, load.duration), *node_lines(observed, read_status(paths)), sep="\n")
+        if args.profile:
+            chosen = [used for each in machines for used in each.processes if re.fullmatch(args.profile, used.name)]
+            print(*(f"  {line}" for line in profiles.lines(chosen)), sep="\n")
 
 
 def main() -> None:
@@ -322,12 +382,16 @@ def main() -> None:
     run.add_argument("--host", required=True, help="this machine, as the schedule names it")
     run.add_argument("--data", type=Path, required=True, help="each run's data is deleted afterwards")
     run.add_argument("--out", type=Path, required=True)
+    once = commands.add_parser("certify")
+    once.set_defaults(command=certify)
+    once.add_argument("schedule", type=Path)
     show = commands.add_parser("report")
     show.set_defaults(command=report)
     show.add_argument("folders", type=Path, nargs="+")
     show.add_argument("--runs", default="*", help="a pattern for their names")
     show.add_argument("--machines", action="store_true", help="add a line for each machine")
     show.add_argument("--metrics", metavar="PATTERN", help="add the nodes' metrics that match, such as wait|refus")
+    show.add_argument("--profile", metavar="PATTERN", help="add the mean profile of processes such as 'k1-0 node'")
     show.add_argument("--json", action="store_true")
     args = parser.parse_args()
     args.command(args)

@@ -3,7 +3,7 @@
     sudo python -m benchmarks.regions [--trips 30,50,70] [--lose-for 20] [FLAGS OF kestrel bench]
 
 Each region is a network namespace, and the load comes from a fourth that is near them all. It needs etcd, and Debian's
-curl, iproute2, nftables, vde-switch and vde-wirefilter. Processes delay the links, so a busy machine lengthens them.
+curl, iproute2 and nftables. Processes delay the links, so a busy machine lengthens them.
 """
 
 import argparse
@@ -21,11 +21,12 @@ from itertools import combinations
 from pathlib import Path
 from typing import Any
 
+from benchmarks.delay import MTU
 from kestrel.times import parse_time
 
-REGIONS = {"a": "10.77.0.1", "b": "10.77.0.2", "c": "10.77.0.3"}
+REGIONS = {"a": "192.168.150.1", "b": "192.168.150.2", "c": "192.168.150.3"}
 CLIENTS = "clients"
-ADDRESSES = REGIONS | {CLIENTS: "10.77.0.4"}
+ADDRESSES = REGIONS | {CLIENTS: "192.168.150.4"}
 ETCD = {region: f"http://{address}:2379" for region, address in REGIONS.items()}
 KESTREL = [sys.executable, "-m", "kestrel"]
 WINDOWS = ["--lateness", "10s", "--ahead", "5s"]
@@ -64,11 +65,11 @@ class Lab(contextlib.ExitStack):
             self.run(CLIENTS, "ip", "link", "add", f"{CLIENTS}-{region}", "type", "veth", "peer", f"{region}-{CLIENTS}")
             self._attach(CLIENTS, region)
         for (one, other), trip_ms in zip(combinations(REGIONS, 2), trips_ms, strict=True):
-            near, far, hub = f"{one}-{other}", f"{other}-{one}", self.folder / f"hub-{one}{other}"
-            self.start(CLIENTS, f"hub-{near}", "vde_switch", "--hub", "--tap", near, "--sock", hub)
-            self._await_device(near)
-            self.start(CLIENTS, f"delay-{near}", "wirefilter", "-v", f"{hub}:tap://{far}", "-d", trip_ms / 2)
-            self._await_device(far)
+            near, far = f"{one}-{other}", f"{other}-{one}"
+            self.start(CLIENTS, f"delay-{near}", sys.executable, "-m", "benchmarks.delay", near, far, trip_ms / 2)
+            for name in near, far:
+                self._await_device(name)
+                self.run(CLIENTS, "ip", "link", "set", name, "mtu", MTU, "txqueuelen", 10_000)
             self._attach(one, other)
 
     def lose(self, region: str, seconds: float) -> None:
@@ -91,9 +92,8 @@ class Lab(contextlib.ExitStack):
         deadline = time.monotonic() + 20
         while f" {name}:" not in self.run(CLIENTS, "ip", "link"):
             if time.monotonic() > deadline:
-                raise SystemExit(f"the link {name} did not appear; are vde-switch and vde-wirefilter installed?")
+                raise SystemExit(f"the link {name} did not appear")
             time.sleep(0.1)
-        time.sleep(0.5)  # Its program opens the device before its socket.
 
 
 def start_cluster(lab: Lab, args: argparse.Namespace) -> None:
@@ -102,7 +102,8 @@ def start_cluster(lab: Lab, args: argparse.Namespace) -> None:
     (secret := lab.folder / "secret").touch(0o600)
     secret.write_text(secrets.token_hex(32))
     for region in REGIONS:
-        flags = f"""--name {region} --heartbeat-interval 100 --election-timeout {args.election_ms} --pre-vote
+        flags = f"""--name {region} --pre-vote
+            --heartbeat-interval {args.election_ms // 10} --election-timeout {args.election_ms}
             --initial-cluster {",".join(f"{name}={url}" for name, url in peers.items())}
             --listen-peer-urls {peers[region]} --initial-advertise-peer-urls {peers[region]}
             --listen-client-urls {ETCD[region]} --advertise-client-urls {ETCD[region]}"""
@@ -166,7 +167,7 @@ def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--trips", default="30,50,70", help="the round trips a-b, a-c and b-c, in milliseconds")
     parser.add_argument("--lose-for", type=int, default=0, help="seconds without the region of etcd's leader")
-    parser.add_argument("--election-ms", type=int, default=500, help="etcd's election timeout")
+    parser.add_argument("--election-ms", type=int, default=350, help="etcd's election timeout, of ten heartbeats")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--seconds", type=int, default=90, help="to measure for")
     parser.add_argument("--python", default=sys.executable, help="an interpreter with the release that the nodes run")

@@ -10,13 +10,14 @@ from contextlib import suppress
 from prometheus_client.parser import text_string_to_metric_families
 
 from kestrel.bench.plan import sleep_until
+from kestrel.bench.tls import client_context
 
 
 def scrape(urls: list[str]) -> Counter[str]:
     """Summed over the nodes that answer. A key is a name and its labels, with `le` last."""
     total: Counter[str] = Counter()
     for url in urls:
-        with suppress(OSError), urllib.request.urlopen(f"{url}/metrics", timeout=3) as page:
+        with suppress(OSError), urllib.request.urlopen(f"{url}/metrics", timeout=3, context=client_context()) as page:
             for family in text_string_to_metric_families(page.read().decode()):
                 for name, labels, value, *_ in family.samples if family.type in ("counter", "histogram") else ():
                     ordered = sorted(labels.items(), key=lambda label: label[0] == "le")

@@ -122,6 +122,9 @@ class Sender:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
         if self._connection:
             self._connection.transport.close()
             self._connection = None
@@ -153,7 +156,7 @@ class Sender:
                     status, reply = await self._answer
         finally:
             if not status:
-                self.__exit__()
+                self.close()
                 if self._answer:
                     batch.account.doubt(batch)
         if status:
@@ -175,3 +178,8 @@ def post_head(gateway: Gateway, size: int) -> bytes:
     return (
         gateway.head("POST", "/v1/events") + b"Content-Type: application/x-ndjson\r\nContent-Length: %d\r\n\r\n" % size
     )
+
+
+def address_of(number: int) -> str:
+    """Each ad server has its own."""
+    return f"127.1.{number // 250}.{number % 250 + 1}"

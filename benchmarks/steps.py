@@ -20,6 +20,7 @@ import msgspec
 import numpy as np
 import psutil
 
+from kestrel import levels
 from kestrel.bench.events import SERVERS, EventSource, Shape
 from kestrel.bench.rules import LIVE
 from kestrel.counting.decode import Router
@@ -41,11 +42,12 @@ SETTINGS = Settings(partitions=1, lateness_ms=10_000, ahead_ms=5000)
 EPOCH = Epoch(1, msgspec.convert(LIVE.document(), Rules))
 
 
-def write_log(path: Path, minutes: int) -> None:
-    source, router = EventSource(Shape(advertisers=2000, campaigns=20_000), seed=1), Router(1)
+def write_log(path: Path, minutes: float, extra_bytes: int) -> None:
+    source = EventSource(Shape(advertisers=2000, campaigns=20_000, extra_bytes=extra_bytes), seed=1)
+    router = Router(1, level=lambda: levels.NEWEST)
     random, count = np.random.default_rng(1), GATEWAYS * BATCH
     with path.open("wb") as file:
-        for now in range(START_MS, START_MS + minutes * MINUTE_MS, TURN_MS):
+        for now in range(START_MS, START_MS + int(minutes * MINUTE_MS), TURN_MS):
             ages = random.integers(0, np.where(random.random(count) < LATE_SHARE, SETTINGS.lateness_ms, 250))
             ages[random.random(count) < TOO_LATE_SHARE] += SETTINGS.lateness_ms + 2 * MINUTE_MS
             servers = random.integers(0, SERVERS, count // FROM_ONE_SERVER).repeat(FROM_ONE_SERVER)
@@ -110,14 +112,15 @@ class Leader:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--minutes", type=int, default=3, help="of traffic")
+    parser.add_argument("--minutes", type=float, default=3, help="of traffic")
+    parser.add_argument("--extra-bytes", type=int, default=0, help="of unknown fields in each event")
     parser.add_argument("--log", type=Path, help="keeps the traffic there, for further runs")
     parser.add_argument("--profile", action="store_true", help="also list the dearest functions")
     options = parser.parse_args()
     keep_freed_memory()
     with tempfile.TemporaryDirectory() as folder:
         if not (log := options.log or Path(folder, "log")).exists():
-            write_log(log, options.minutes)
+            write_log(log, options.minutes, options.extra_bytes)
         leader = Leader(folder, cProfile.Profile(time.thread_time) if options.profile else None)
         before = psutil.Process().memory_info().rss
         for count, now, payload in read_log(log):

@@ -26,11 +26,12 @@ IPINYOU_DAY = 1_382_313_600_000  # 2013-10-21, UTC
 AVAZU_DAY = IPINYOU_DAY + 365 * DAY_MS
 IPINYOU = [
     *("--no-header", "--map", "id=1,time=2,type=3,user=4,user_agent=5,ip=6,publisher=10,campaign=19,advertiser=23"),
-    *("--map", "region=7,price=21"),
+    *("--map", "region=7,creative=19,price=21"),
     *("--value", "type:1=impression", "--value", "type:2=click", "--null", "null", "--null", "Na"),
     *("--time-format", "%Y%m%d%H%M%S%f", "--tz", "Asia/Shanghai"),
 ]
-MEASURES = ["replay", "--sum", "impression=price", "--view", "regions=region,campaign", "--yes"]
+MEASURES = ["replay", "--sum", "impression=price", "--view", "regions=region,creative", "--yes"]
+RATES = {"currency": "CNY", "prices": {"impression": {"of_sum": "0.00001"}}}
 AVAZU = [
     *("--map", "time=hour,campaign=C17,user=device_id", "--set", "advertiser=avazu", "--click-column", "click"),
     *("--time-format", "%y%m%d%H", "--tz", "UTC"),
@@ -96,12 +97,28 @@ def check_prices(cluster: Cluster, files: list[str], shift_days: int, kind: str)
         require(served == expected, f"these differ: {sorted(served.items() ^ expected.items())[:10]}")
         print(f"iPinYou, {kind}: the impressions and paid prices of {len(served)} pairs of region and creative")
         if kind == "exact":
-            client.set_rates("2821", {"currency": "CNY", "prices": {"impression": {"of_sum": "0.00001"}}})
+            client.set_rates("2821", RATES)
             invoice = client.invoice("2821", (start, start + DAY_MS))
             for line in invoice["lines"]:
                 paid = sum(price for (_, creative), (_, price) in expected.items() if creative == line["campaign"])
                 require(Decimal(line["amount"]) == round(Decimal(paid) / 100_000, 2), f"{line} is not {paid} / 100,000")
-            print(f"iPinYou, invoiced at its own prices: {invoice['total']} CNY")
+            lines = len(invoice["lines"])
+            print(
+                f"iPinYou, a campaign for each creative: {lines} lines, each right to the fen, {invoice['total']} CNY"
+            )
+
+
+def check_bill(cluster: Cluster, files: list[str], shift_days: int) -> None:
+    """As one campaign, whose creatives are only keys of the view, the bill has one line and is rounded once."""
+    start = IPINYOU_DAY + shift_days * DAY_MS
+    paid = Decimal(sum(row[3] for row in duckdb.execute(PRICES_QUERY, [files]).fetchall())) / 100_000
+    flags = [flag.replace(",campaign=19,advertiser=23", ",campaign=23") for flag in IPINYOU]
+    load(cluster, *files, *flags, "--set", "advertiser=whole", "--shift", f"{shift_days}d")
+    with Client(Access.from_dir(cluster.dir)) as client:
+        client.set_rates("whole", RATES)
+        total = client.invoice("whole", (start, start + DAY_MS))["total"]
+    require(Decimal(total) == round(paid, 2), f"the invoice is for {total}, and the log's prices add up to {paid}")
+    print(f"iPinYou, as one campaign: its own prices add up to {paid} CNY, and it is invoiced {total}")
 
 
 def check_avazu(cluster: Cluster, file: Path) -> None:
@@ -132,6 +149,7 @@ def main() -> None:
             check_ipinyou(cluster, files, to_yesterday, "exact")
             cluster.cli(*MEASURES, "--from", "3d").check_returncode()
             check_prices(cluster, files, to_yesterday, "exact")
+            check_bill(cluster, files, to_yesterday)
             check_ipinyou(cluster, files, 0, "exact")
             check_avazu(cluster, data / "avazu" / "avazu_sample.txt")
 

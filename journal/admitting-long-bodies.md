@@ -72,6 +72,8 @@ rates, all caught up in 4 s, and in 14 s with 0.4.0. It should be run on a faste
 
 ### Under TLS the target is missed
 
+This was [redesigned later](overload-under-tls.md).
+
 A refused body must still be decrypted, at about a tenth of the cost of saving it. With 600 senders of 280 KB, where 30 saved 130, 184 and 221:
 
 | | Saved | Refusals a second |

@@ -1,6 +1,6 @@
 # Bug 111: after a spike, senders that timed out and retried never got an answer again
 
-**Status:** the storm ends. It can take more than the promised 10 s.
+**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and is run by hand. What follows is older.
 
 ## Who found it
 
@@ -27,7 +27,7 @@ The tester's script then held in three runs of three: 802 to 810 events a second
 ## Test
 
 `tests/gateway/test_arrivals.py` and `test_listener.py` cover the deadline and the gate. The rest is
-`tests/known_bugs/test_111_timeout_storm.py`: 18,000 senders must all be served from 10 s after the spike. On a busy machine it passed
+`tests/gateway/storms.py`: 18,000 senders must all be served from 10 s after the spike. On a busy machine it passed
 two runs of three.
 
 ## Options and wrong guesses
@@ -57,3 +57,5 @@ back. Only less work for each connection would help, which means native code.
 The tester's script still holds, but no longer as well as above. In one run each on four cores, with and without that work, 634 and 327 events a second
 were saved from 32 s after the spike, amid thousands of refusals and time-outs a second. Both runs were already refusing before the spike, and saved only
 about 165 a second then. That was [bug 342](bug-342-storm-below-capacity.md).
+
+The latest measurements, and today's design, are in [floods](floods.md).

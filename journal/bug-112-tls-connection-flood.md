@@ -1,6 +1,8 @@
 # Bug 112: under TLS, a flood of new connections stopped saving and caused takeovers
 
-**Status:** the takeovers are fixed. New connections from the flood's own address still wait, and get no 429.
+**Status:** open for a client at the flood's own address, which can't be told from the flood before its handshake. The takeovers are fixed.
+`tests/gateway/test_flood_of_handshakes.py` has the same flood and limits, and the light sender at an address of its own. It was meant to replace the
+old test, but is less strict, and clients behind one load balancer do share an address. So both stay.
 
 The relays and the rate below are gone. [Handshakes now get a share of the node's time](tls-in-the-node.md#handshakes).
 
@@ -54,3 +56,5 @@ A node that is starved and behind takes as few as 60 new TLS connections a secon
 The light sender at the flood's address did not gain: 24 of its 40 requests took over 3 s, against 26, in one run each on a busy machine.
 No fix is possible for that part. Before its handshake a connection shows only its address, so it can't be preferred, and a 429 can't
 be sent. To shake hands with all is what starved the node.
+
+The latest measurements, and today's design, are in [floods](floods.md).

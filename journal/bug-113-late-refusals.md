@@ -102,3 +102,5 @@ It costs throughput in a flood of connections: a swamped cluster saved 900 to 8,
 In overload a connection that sends nothing is seen after 3 s.
 
 [Bug 342](bug-342-storm-below-capacity.md) later loosened both limits on small requests.
+
+The latest measurements, and today's design, are in [floods](floods.md).

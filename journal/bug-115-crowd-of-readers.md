@@ -1,6 +1,6 @@
 # Bug 115: a crowd of readers that connects at once slows live counting
 
-**Status:** fixed in the runs below. Its test depends on the machine, and so keeps its mark.
+**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and is run by hand. What follows is older.
 
 ## Who found it
 
@@ -25,7 +25,7 @@ usual time, oldest first. It then starts another serving process only once the o
 
 ## Test
 
-`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/known_bugs/test_115_crowd_of_readers.py` has the whole case, and is not strict.
+`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/gateway/storms.py` has the whole case, and is not strict.
 
 ## Options and wrong guesses
 
@@ -45,3 +45,5 @@ Of 40 requests, so many took over 3 s on four cores of a busy machine:
 ## Cost
 
 A crowd gets into a starved gateway more slowly, and may stay in fewer processes. Not timed: `python -m benchmarks.front readers` was not run again.
+
+The latest measurements, and today's design, are in [floods](floods.md).

@@ -1,6 +1,7 @@
 # Bug 116: past its capacity, a cluster falls behind instead of refusing
 
-**Status:** the queue is in the senders, where no gateway can see or shorten it.
+**Status:** closed as a stated limit. The queue is in the senders, where no gateway can see or shorten it. Its test never showed that queue,
+but late answers on new connections. It is kept unchanged as `tests/known_bugs/test_113_no_answer_past_capacity.py`.
 
 ## Who found it
 
@@ -31,7 +32,7 @@ in which requests did wait unrefused, that of the kernel.
 
 ## Test
 
-`tests/known_bugs/test_116_behind_instead_of_refusing.py`, expected to fail and not strict. It passed its one run before that change,
+`tests/known_bugs/test_113_no_answer_past_capacity.py`, expected to fail and not strict. It passed its one run before that change,
 and two of three after it.
 
 ## Options and wrong guesses

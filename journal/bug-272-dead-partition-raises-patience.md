@@ -47,3 +47,40 @@ advertiser.
 Freeing a fresh request's slot after 0.5 s without an answer was then tried. The bug's test passed. But against a gateway that takes 2.4 s
 for every answer, a sender had 20 requests in flight instead of 4. That breaks the documented `concurrency`, and multiplies the load on
 an overloaded cluster by five. Until its first answer a sender can't tell that from a dead partition, so the change was undone.
+
+## Closed by a deadline
+
+Gateways now take `?wait=`, and refuse a silent partition's events at once. So the list of leaderless advertisers went, and the request
+that takes a sender's last free slot has a deadline (`client/haste.py`). Its unconfirmed events go to the retries, which have none.
+
+The danger is that a slow cluster gets everything twice. These were reasoned, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| A fixed deadline on every request | It doubles the load exactly when answers pass it, and keeps doing so. |
+| Setting the cut advertisers aside | Under Zipf a sender meets new names in every request. In a general slowdown all events would move to the retries, which go oldest first. |
+| Doubling the deadline while answers are cut | It can't tell a dead partition from a slow one, except by a timer. |
+| **Only the last slot, with twice the slowest recent answer** | The other slots and the retries show what answers really take, so the duplicates end with the first of them. A healthy sender never uses it. |
+
+An answer that was cut is not a refusal, so it starts no rest. Otherwise a hiccup of 0.5 s would have cost 1.5 s.
+An answer that took no event teaches nothing: such retries end when the gateway gives up on the leader, and had switched the deadline off.
+
+My first measure was the time until acknowledgement, and only 68% of the first 3 s were within 0.5 s. But a held request's other events are
+counted long before its answer. `benchmarks/neighbours.py` therefore measures the time until a stream shows them.
+
+The test of this bug moved to `tests/client/test_dead_partition.py`. Its fake gateway now obeys `wait`, as the real one does.
+
+### Measured
+
+`python -m benchmarks.neighbours`, 20 s, on an idle machine, in turn. The figures are the shares of the others' events that a stream showed within 0.5 s. The nodes differ between the two commits too.
+
+| | `03558663`, before | `d2d7cc11` |
+|---|---|---|
+| Dead, plain | 90.5, 89.7, 90.2% | 100% three times |
+| Dead, TLS | 90.3, 88.7, 90.2% | 99.96, 99.93, 100% |
+| Dead, TLS, the first 3 s | 31, 31, 34% | 99.8, 99.5, 100% |
+| Flooded, TLS | 99.9, 99.97, 100% | 99.97, **65**, 100% |
+| The flood: millions saved a second; refused | 1.9, 1.7, 2.3; at most 0.02 | 1.7, 1.4, 1.8; 0.4 to 1.3 |
+
+In the bad run the p99 was 0.81 s, and the first 3 s were sound. The later commit spreads by load, which probably explains its refusals, and perhaps that run. Neither was traced.
+The flood's clients wait for their answers, so it hardly overloaded the earlier commit.

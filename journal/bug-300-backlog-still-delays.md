@@ -15,11 +15,11 @@ Not traced. Each probe connects anew, so it may be bug 111's ignored connections
 
 ## Fix
 
-Open, as bug 117. The test and the README's line are back.
+The test was put back, and [bug 117](bug-117-backlog-delays-live-senders.md) has since been fixed.
 
 ## Test
 
-`tests/known_bugs/test_117_backlog_delays_live_senders.py`, expected to fail.
+`tests/gateway/storms.py`.
 
 ## Options and wrong guesses
 

@@ -11,9 +11,13 @@ the minute of the `log` worker begins only when that of the `step` worker has en
 
 ## Fix
 
-Partly open. A read of old minutes now needs no step unless the stripes hold late events, and that read takes 64 s. But one late event of any day brings the wait back,
-and real traffic always has some. The read could skip the step if the stripes hold nothing for its minutes. Or a node that finds one hung worker could probe its others.
+A read of old minutes needs no step unless the stripes hold late events. That alone was not enough, since real traffic always has some. So each stretch also names the hours of
+its late events, up to eight, and a read waits only if they touch its range. One range for all of them was rejected: two events, of last month and of this hour, would cover everything between.
 
-## Test
+A read of the open windows, or of an hour that has just had late events, still waits for a step. Its records are in the stripes' logs, which only a step reads.
+The history check found the two minutes again that way, with seed 211. So once a worker has been silent for a few seconds, the node gives its idle workers an empty job, and their minutes run at once.
+Ending them all was rejected, since a sound `step` worker would lose its fold.
 
-`tests/known_bugs/test_388_raw_log_waits_for_a_step.py`. It passes on one log.
+## Tests
+
+`tests/node/test_stripes.py` reads yesterday while the step's workers are frozen. `tests/simulator/test_stripes.py` has the boundary.

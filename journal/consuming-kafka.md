@@ -29,3 +29,20 @@ much as all did before. This was checked by counting requests; its effect on lat
 
 Ten answers in flight doubled a gateway's rest ten times. An outcome now counts only if its request was sent after the last
 failure.
+
+## Refused events wait apart
+
+A Kafka partition mixes advertisers, and had one request at a time until all of it was saved. So one dead partition of the cluster stopped
+the whole topic. These options were reasoned, and the last was built (`loading/refused.py`):
+
+| Option | Why not |
+|---|---|
+| One queue of leftovers | An advertiser that was refused once would wait behind a dead one's backlog. |
+| Drop leftovers, and seek back later | It needs no memory, and outlasts any outage. But live events wait while it reads again, and seeking meets rebalances and the evidence of deleted offsets. |
+| Leftovers on disk | Kafka already is that disk, and a consumer needs no state today. |
+| **A line in memory for each advertiser** | Its limit is 256 MiB, so a long outage still pauses the consumer in the end. |
+
+An advertiser's later events join its line, which keeps their order and spares the gateways. A line whose try saved nothing sends one
+event at a time. At first a busy advertiser could never leave its line, since events kept joining while its last request was under way.
+
+A commit can't pass a held event. After a crash in an outage, everything since then is sent again, and counts as duplicates.

@@ -108,35 +108,34 @@ So a sum seems to cost up to a fifth more. **With two views the cost was about t
 quarter,** and no such run kept up with the load. The unique view doubled the cluster's memory, from 4.5 to 8.8 GB, at a
 lateness of 10 s. What rendering in C gains by itself was lost in the noise. Repeat all of this on an idle machine.
 
-## What exists
+`cost-of-views.md` has the later work on that cost.
 
-Types, sums, prices and views work in ingest, import, counts, streams, the feed, spend, previews, audits, breakdowns,
-invoices with their verification and evidence, exports, the commands, the client, the OpenAPI file, `reference.py` and
-`examples/recount.sql`. `docs/sums.md` is the manual.
+## How it is checked
 
-- `tests/measures/test_history.py` compares the readers with a naive model in fractions, through duplicates, late events,
-  replays, undos, compaction and new prices. `test_cluster.py` does so on real nodes, plain and spread, with a takeover and a restore.
-- `checks/ipinyou.py` bills that log's own prices. They add up to 8.73434 CNY, and the invoice says 8.74, since each of its
-  nine lines is rounded once.
+- `tests/measures/test_history.py` compares the readers, invoices and replay notes with a naive model in fractions, through duplicates,
+  late events, replays, undos, compaction and new prices. `test_cluster.py` does so on real nodes, plain and spread, with a takeover and a restore.
+- `tests/measures/test_simulated.py` holds every answer in the simulator to that model, through its faults, with rules and sums that
+  change every few seconds. Seeds 0 to 67 passed: half on spread partitions, and half with a limit of six keys.
+- `checks/history/measures.py` does so on real nodes under faults, with invoices.
+
+**The history check found a wrong answer in its first run.** Spend keeps a campaign's further measures under numbers of their own, with the
+campaign's name. An answer to a cursor listed those numbers too, after a takeover, midnight or new rates. Each came with zeros, and a JSON
+reader keeps the last member of a name. So a pacer saw no spend at all, and would have gone on buying. The model test had never passed a cursor.
+
+## The iPinYou bill
+
+The log's prices add up to 8.73434 CNY. With each of its nine creatives as a campaign the invoice says 8.74: every line is right to the fen,
+and the total is their sum. Rounding the total by itself would give 8.73, and so would handing the lost fen to one line. But then the lines
+would not add up, or a line would depend on the others, and an adjustment of one campaign could move another's amount. The contract
+rounds each line, as invoices usually do, so that stays. As one campaign, with its creatives in a view, the bill is 8.73. `checks/ipinyou.py` checks both.
 
 ## What remains
 
-1. **Views' cost.** In order of likely gain:
-   - Leave a view's basic row out of tables and blocks where its summed rows imply it. That gives the declared vector's
-     number of rows. `Tallies.load`, `tallies_of` and `overflowed_minutes` would have to put it back.
-   - Find a summed row by its basic cell's number, and not by a second hash lookup.
-   - Keep `Series.keys` in Arrow. Each key is a Python object now, which is most of a merge's time.
-   - A run stores all open windows' rows each minute, and a spread home's `State` copies its stripes' on the loop. Neither
-     was measured with views under the default lateness of 10 minutes, where each fold would hold about 2 GB.
-2. **The history check** sends no added types, sums or views. Nor do the simulator or `checks/duckdb_recount.py`.
-3. **The advertiser's page** has no tables or charts of types and views, and **the demo** has none.
-4. **`--counts-retention`** is not begun.
-5. A view's live window is rendered in Python on the leader's loop, is never sent as a `delta`, and its stream loads 15
-   exact minutes at a time. Polls of a view bypass the cache.
-6. A gateway that is cut off or paused while a type is added rejects it until it hears from the metadata store. Refusing
-   unknown types while its view may be outdated would close that.
-7. A preview's list of what each rule catches, and a replay's figures for advertisers, have only impressions and clicks.
-   A CSV file of rates has no columns for types. `kestrel export` starts its file anew for each type that it meets late.
+1. A view's live window is never sent as a `delta`, and its stream loads 15
+   exact minutes at a time. Polls of a view bypass the cache, and the advertiser's page polls.
+2. A gateway that is cut off or paused while a type is added rejects it until it hears from the metadata store.
+3. A CSV file of rates has no columns for types.
+   `kestrel export` starts its file anew for each type that it meets late. `checks/duckdb_recount.py` has no sums or views.
 
 ## A replay changed sums that nobody had named
 

@@ -21,7 +21,7 @@ variants always ran in turns or side by side. On ext4 with a journal, appending 
 
 So the floor is near 200 µs a sync, whatever its size: two requests to the device, with a sleep and a wake-up each.
 Six nodes at 30 syncs a second spend 90 ns an event on that alone. `O_DIRECT` was not built, because takeovers and
-catching up read the log on the event loop, and would then wait for the disk.
+catching up read the log on the event loop, and would then wait for the disk. [It was built later](direct-log.md), for busy logs.
 
 ## On real clusters
 

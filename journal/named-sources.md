@@ -77,4 +77,23 @@ paused twice. Of 105 imports, 42 were killed, 34 refused and 29 finished. Each o
   advised a new source without warning of this, and now warns.
 - A row that only its own partition rejects, as beside a lost archive, is taken and can't be mended.
 - Nothing lists or forgets a source on request.
-- The source is only about 200 lines shorter, together with [cleaning](cleaning-is-declared.md). Another 460 go with `previous/`.
+
+## Lines of code
+
+This work, [cleaning](cleaning-is-declared.md), [tokens after a restore](tokens-after-a-restore.md) and [opening plugins](opening-plugins.md) were to leave the source 1,000 lines shorter.
+**That was missed.** These counts include all other changes to the same files.
+
+| | 0.4.0 | 0.5.0 | Change |
+|---|---|---|---|
+| `loading/` | 4,413 | 3,991 | -422 |
+| `audit/` | 1,005 | 783 | -222 |
+| `backup/` | 1,678 | 1,706 | +28 |
+| `counting/sandbox.py` | 386 | 335 | -51 |
+| Those four | 7,482 | 6,815 | -667 |
+| What replaces the guesses: `sources/` and `counting/opening.py` | 0 | 424 | +424 |
+| `previous/`, which took over `billing/uncleaned.py` and parts of `audit/` | 105 | 462 | +357 |
+| All | 7,587 | 7,701 | +114 |
+
+The loaders' lookalikes and questions about spelling are gone. So are `loading/former.py`, a restore's inference about tokens, and the sandbox's altered values and allowance for loading.
+Two things stay. `previous/` answers 0.4.0's loaders until an upgrade is finished, so only the next release can delete it. And the sandbox still ends `open` with one call on a bare
+event, which keeps a library's first use from counting against a real event.

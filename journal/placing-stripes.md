@@ -42,6 +42,12 @@ stripe's load, while other machines were idle. `NEW_TRIO_TOLL` is the compromise
 Repairs prefer the machine that already replaced the lost one, so a trio stays one. Balancing may add a pair only if that gains
 more than the stripe's load squared. A ban would have kept 12 stripes on three machines after the cluster had grown to twelve.
 
+## Disks
+
+Sharing a trio also shares its disks. So a machine is *cramped* if a further stripe would fill its disk within a day, and a fifth sooner than the median machine's. New stripes and moves for balance avoid
+such machines, even if trios then overlap. Large disks keep the few trios. Moving open stripes off filling disks was not built, since their archives would move too, under load.
+[The runs](spreading-by-default.md) show that it is needed.
+
 ## Files
 
 An open stripe's files stay on its replicas. Files of ended stripes stay where they are, and only their gaps are filled. Moving them
@@ -49,12 +55,4 @@ to the new stripes would copy up to two days of archives at each resize: 12 TB a
 
 ## How many
 
-`control/spreading.py` goes by saved events a second. One partition was seen to save about 550,000, so the suggested limit is
-300,000, and a change aims at half of that. An overloaded log hides its real demand, so a large step takes two resizes.
-
-It is off (`KESTREL_SPREAD_ABOVE`) until the history check has passed with resizes under load. One run on three real nodes, with a limit of
-12,000, spread a partition at 20,000 events/s over three logs, and every count was right. Known gaps:
-
-- Events of 1.2 KB saturate a log far below the limit. Counting bytes too would mend that.
-- Clicks count, although stripes don't take them.
-- A partition that is too busy only because its node leads others is left to balancing.
+See [spreading by load](spreading-by-load.md).

@@ -83,3 +83,40 @@ have been simpler, but eight transfers with four chunks each would queue 96 MiB 
 `python -m benchmarks.regions --lose-for 20` on an idle machine seeded its history and ran its 90 s. A replay was activated during them. 66 s after the load it was still waiting
 for pending events, closings and the replay, and was stopped to free the machine. That wait takes a few seconds without delayed links. The cause is not known: the links are emulated by
 processes, which may not carry the lost region's catching up. Run it again with `--keep`.
+
+### The cause was the benchmark
+
+The emulator of the links dropped packets at that load: 2.5 to 5.4% of TCP segments were sent again. `benchmarks/delay.py` replaced it, with packets of 60,000 bytes, and
+carries 250 MB/s on one connection at 70 ms. With it the replay was active 7 and 8 s after the load. The check of every count then pays a round trip for each of
+some 25,000 reads, and two runs were stopped in it after 290 s.
+
+## The standard load
+
+`python -m benchmarks.regions --lose-for 20 --seconds 60 --history 3e6`, on commit `d2d7cc11`, in plain HTTP. Two ran at once, on 16 cores each of an otherwise idle machine. Every count was right.
+
+| | Freshness p50; p99 | The worst 10 s | MB/s between regions |
+|---|---|---|---|
+| No fault | 204; 326 ms | 330 ms | 99 |
+| The region of etcd's leader is lost | 217; 1,522 ms | 1,716 ms | 92 |
+| | 223; 2,560 ms | 2,665 ms | 93 |
+| | 298; 3,158 ms | **3,254 ms** | 93 |
+
+The target of 3 s is missed in one run of three. We guessed that the lost region decides it, and then that writes to etcd's dead leader use up the client's connections. Both were wrong.
+
+### Split votes in etcd
+
+A log of each takeover's phases showed 0.9 and 1.2 s in all, and once 2.4 s. That time etcd's two remaining members had split their votes twice. Each draws its timeout in whole heartbeats,
+so with our advice of 100 and 500 ms there were only five values to draw. We then cut off the leader of three members 40 times for each setting, at round trips of 30, 50 and 70 ms, with their data in memory.
+
+| Heartbeat; timeout | Median until a new leader | Over 1.2 s | Longest | Needless elections in 5 minutes |
+|---|---|---|---|---|
+| 100; 500 ms | 0.72 s | 9 of 40 | 2.63 s | 0 |
+| 50; 500 ms | 0.72 s | 4 | 1.77 s | 0 |
+| 25; 500 ms | 0.79 s | 2 | 1.89 s | 0 |
+| **35; 350 ms** | 0.55 s | 1 | 1.34 s | 0 |
+
+etcd's guide asks for a timeout of ten round trips, and ours is five. A needless election costs Kestrel nothing unless a leader fails in the same second.
+
+With 35 and 350 ms, three runs at the standard load had a worst 10 s of 1,751, 1,768 and 1,859 ms, and every count was right. The first had 12 cores of a busy machine. The other two ran at once, on 16 cores each.
+In the last, senders took the whole 20 s to catch up, since each has one request in flight and an answer took nearly its 250 ms.
+A fourth run, on a quiet machine, had 1.65 s. In all four the replay made progress only 43 to 47% of the time.

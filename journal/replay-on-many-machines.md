@@ -42,7 +42,7 @@ over the network twice, and did not try it. Sixteen servers held a bucket each, 
 
 ## Runs
 
-[Performance](../docs/performance.md#a-replay-on-many-machines) has the layout. They were made in this order, once each.
+[Performance](figures-of-0.2.0.md#a-replay-on-many-machines) has the layout. They were made in this order, once each.
 
 | Machines | Replay nodes | Million events/s | Bytes for each | Freshness p50; p99; longest | Replay machines busy |
 |---|---|---|---|---|---|

@@ -97,7 +97,7 @@ Native loops for roll-ups and for narrowing a page's integers replaced their Num
 - **Numbering campaigns with a branch** beat the version without one (3.7 ns against 4.8), the opposite of the older
   machine's result. Probably the store to a hot campaign's slot had made each record wait for the last.
 
-In clusters on three cores, as `kestrel bench` reports it. [The archive](../docs/performance.md#the-slow-path) has the flags.
+In clusters on three cores, as `kestrel bench` reports it. [The archive](figures-of-0.2.0.md#the-slow-path) has the flags.
 
 | | One partition of the standard run | Three days of a billion events |
 |---|---|---|

@@ -133,3 +133,75 @@ The load lasted 120 s, which was too short again: each `cluster wait` takes abou
 
 On the same commit, while all tests ran beside them, three history checks passed at their first try: seed 201 (`--etcd --nodes 6 --zones 3 --spread`, 15 faults), 202 (`--etcd --tls`, 19 faults)
 and 203 (`--etcd`, from 0.4.0, `--finishing power-cut`). The scripts of bugs 363 to 366 and 371 to 374 held. Shortly before, seeds 6 to 105 of `tests.simulator.upgrading` had passed.
+
+## The upgrade, with its end under load
+
+On commit `70db3c06`, `benchmarks.upgrade --seeding 50 --seconds 170` had 14 cores, while the regions' benchmark ran on the other 18.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Freshness p99 of the worst 10 s | No result within 290 s | 257 ms | 287 ms |
+| Finished after | | 118 s | 114 s |
+| CPU-seconds that the machine waited for its host | 997 | 29 | 2 |
+
+## Did the work on floods and resizing cost anything?
+
+These ran on an idle machine of family 25, with commit `18fdf1d8`. Every count was right, and under 0.9 s was stolen in each run.
+
+The standard load ran in turn, for 40 s, with a history of 3 million events:
+
+| | 0.5.0, without a closing | 0.5.0, with one | 0.4.0, with one |
+|---|---|---|---|
+| Freshness p99, ms | 200, 194, 202 | 204 | 198, 200, 206 |
+| Acknowledgement, median, ms | 50, 49, 48 | 51 | 52, 51, 51 |
+| Thousands of saved events per CPU-second | 126, 128, 135 | 117 | 111, 124, 119 |
+| Bytes for each event between nodes; to disks | 255 to 264; 282 to 294 | | 268 to 274; 310 to 319 |
+| Millions of events replayed a second | 11.7, 11.9, 12.2 | 11.9 | 11.9, 11.9, 12.2 |
+| Closed to exact, s | | 0.65 | 0.71, 0.59, 0.62 |
+| Memory, GiB | 4.2, 4.2, 4.4 | 5.2 | 4.8, 4.7, 4.8 |
+
+We passed `--start-at now`, and the runs' rhythm then put a closing into every run of 0.4.0 and into none of ours. That looked like a gain of a tenth.
+One more run with a closing showed no gain, and 8% more memory. Reads' p99 was 39 to 53 ms, and the archive took 35.6 bytes an event, in both releases.
+
+We had feared that plain HTTP's capacity had fallen. `python -m benchmarks.capacity 520000`, in turn and one cluster at a time, does not show that:
+
+| | `ac25ca17` | `18fdf1d8`, whose last two runs held a closing |
+|---|---|---|
+| Freshness p99, ms | 1,094; 223; 492 | 468; 726; 951 |
+| µs an event | 5.22; 4.60; 5.13 | 4.60; 4.95; 4.97 |
+
+## The release's figures
+
+Each release ran under its own `kestrel bench`, whose senders and readers have not changed since 0.4.0. Each table comes from a fresh machine of family 25. Every count was right.
+
+### The standard load
+
+The runs that had a machine to themselves are on [the performance page](../docs/performance.md#the-standard-load). The comparison ran on commit `e9877ff3`, for 90 s with the default history.
+Three clusters ran at once, on one disk. Each shared ten cores with its generator, and the cores rotated. At most 0.7% of their time was stolen.
+The generators were late, so the latencies only compare the releases.
+
+| Rounds 1, 2, 3 | 0.4.0, plain | 0.5.0, plain | 0.5.0, TLS |
+|---|---|---|---|
+| Freshness p99, ms | 543, 454, 449 | 522, 262, 249 | 1,323, 1,083, 651 |
+| The generator's delay, p99, ms | 118, 230, 273 | 204, 72, 60 | 411, 726, 301 |
+| Acknowledgement, median, ms | 65, 61, 60 | 62, 60, 58 | 101, 94, 86 |
+| Thousands of events per CPU-second | 103, 105, 104 | 106, 105, 106 | 86, 86, 87 |
+| Cores of the nodes' own processes | 2.61, 2.60, 2.57 | 2.62, 2.67, 2.61 | 3.58, 3.59, 3.53 |
+| Millions replayed a second | 8.5, 10.0, 10.4 | 9.4, 9.9, 10.1 | 6.4, 7.0, 7.5 |
+| Closed to exact, p99, s | 4.9, 1.7, 1.6 | 4.7, 2.0, 1.7 | 5.1, 2.9, 2.1 |
+| Memory at the end, MiB | 6,534, 5,676, 6,318 | 6,652, 6,018, 6,976 | 7,202, 5,783, 6,409 |
+
+**The work on capacity saves almost nothing at this load.**
+
+### Kills
+
+On commit `5839ba70`, both releases at once on 16 cores each, at the standard load without history or a replay. One node was killed in second 8 (`--kill-at 8s`), and all in second 30 (`benchmarks/restart.py`).
+So the windows were far from full.
+
+| Rounds 1, 2, 3, in seconds | 0.4.0 | 0.5.0 |
+|---|---|---|
+| One node: freshness p99 in the worst second | 0.69, 0.63, 0.62 | 0.70, 0.68, 0.72 |
+| All nodes: the longest time without an acknowledgement | 3.5, 3.4, 3.8 | 3.8, 3.9, 3.4 |
+| Until the last partition was fresh and stayed so | 2.8, 2.9, 3.2 | 3.3, 3.1, 2.4 |
+
+One node's death cost 0.5.0 more in each round, by 14 to 100 ms. Three runs can't tell that from noise.

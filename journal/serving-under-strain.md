@@ -92,7 +92,7 @@ The full load, on six nodes and 32 cores. "Waited" is how long the machine's CPU
 The 1.5 s came from the run's first 25 seconds, before any switch. I blame the host, but have only its total wait to show for it. No run of the final code had a quiet machine. Twelve
 streams broke in each of the third and fifth runs, and I don't know why.
 
-On 30 separate machines, [the figures](../docs/performance.md#separate-machines) were worse throughout, and the switch did not stand out. Gateways had 14 to 45% of their time idle, and one
+On 30 separate machines, [the figures](figures-of-0.2.0.md#readers-on-separate-machines) were worse throughout, and the switch did not stand out. Gateways had 14 to 45% of their time idle, and one
 lost over a third to its host. I had one start, and didn't trace the 423 broken streams.
 
 The standard load at half scale without a replay, three runs each in turn: the serving processes fell from 0.26 to 0.18 cores, and the nodes stayed at 0.81 to 0.87. That span of commits also holds others' work.

@@ -84,7 +84,7 @@ After counting stopped yielding:
 | 1.4 million on one log, spread by load | **A pause of 19 s.** Some events were given up after 10 s, and the rest had not quite caught up after 60 s. |
 
 The target for a pause is 3 s. In the last run the home was overloaded, and during the pause it still decoded every event in order to refuse it. That probably starved the step that ends the pause.
-Gateways now send impressions to the new stripes from `Drained` on, where they wait. **That change has not been measured.**
+Gateways now send impressions to the new stripes from `Drained` on, where they wait. [Bug 392](bug-392-resize-pauses-too-long.md) has the rest.
 
 With 15 nodes on one core each, 1.1 million events/s and half in one advertiser, three runs over 6 logs had a freshness p99 of 252 to 262 ms. Release 0.4.0 had 194 and 198 ms, and collapsed in its third run.
 Spreading cost 5.4 cores in the nodes against 4.2, and 1.8 GiB more memory.
@@ -100,12 +100,14 @@ Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 
 |---|---|
 | `timeline/stripes.py`, `effects/stripes.py`, `effects/following.py` | All state and all decisions. Pure. |
 | `fastpath/stripe.py`, `striped_counts.py` | A stripe's fold; the home's sums |
-| `stripes/` | Rounds (`gathering`, `reporting`, `rules`), `resizing`, `warming`, `recounting`, `compacting` |
+| `stripes/` | Rounds (`gathering`, `reporting`, `rules`); resizes (`resizing`, `survivors`); ids for new logs (`warming`, `inheriting`, `loading`, `tails`, `sharing`); `recounting`, `compacting` |
+| `control/effort.py`, `spreading.py` | [Spreading by load](spreading-by-load.md) |
 | `slowpath/parts.py` | A step's parts and their join |
 | `archive/refold.py` | Inheriting ids from earlier logs' runs and archives |
 | `partition/receipts.py`, `rounds.py`, `home_clock.py` | Receipts, readers' waits, a stripe's time |
 | `counting/routing.py`, `ingest/spreading.py`, `cluster/layouts.py` | Routing |
 | `python -m tests.simulator --spread` | Random resizes under all faults. `merging.py` is the oracle's part. |
+| `python -m tests.simulator --going-back` | A home's or a stripe's disks go back amid resizes. |
 | `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
 | `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |
 
@@ -115,28 +117,58 @@ Under `tests/spread.py`, these tests fail because they assume one log:
 |---|---|
 | `test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up` | A step writes one archive. |
 | `test_compaction_replaces_objects_and_leaves_all_others_alone`, `test_a_copy_of_a_running_cluster_deletes_none_of_its_objects` | Nine small archives are enough for a merge. (By reading; they now lie in two shares.) |
-| `test_a_partition_that_went_back_before_a_list_takes_its_rules_again` | One `trust-disks` is enough. |
 | `test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_restore`, `test_the_log_is_whole_and_in_order_across_archive_and_tail` | Different ids keep the order of their request. |
-| `test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished[True]` | A vanished campaign is absent from a first poll. It is listed with 0.00; the cause was not traced. |
+
+A first poll of spend once listed a vanished campaign with 0.00 under `tests/spread.py`. That test has passed since the stripes' sums became [pieces](bug-393-new-view-of-many-campaigns.md).
+The old sum was a counter, which keeps a row that new rules have emptied, and a new leader loaded that row. This cause is inferred from the code.
+
+## Seeds
+
+| Flag | Seeds | Code | Result |
+|---|---|---|---|
+| `--spread` | 10000 to 10099 | `49a5efef` | Passed |
+| `--spread` | 11000 to 11124 | `c96644e3`, before it was rebased | One never settled: [bug 400](bug-400-suspended-leader-taken-for-stuck.md) |
+| `--spread` | 12000 to 12199 | `c5359a59` | Passed |
+| `--going-back` | 0 to 44 | `582063f4` | Passed |
+| `--going-back` | 100 to 124 | `2e563ae9` | Passed |
+
+Since [the step left the pause](resizing-without-a-step.md):
+
+| Flag | Seeds | Code | Result |
+|---|---|---|---|
+| `--spread` | 500 to 699 | Drafts of `31eb26e6` | Passed |
+| `--spread` | 20000 to 20299 | `c9d8ddb7` | Passed |
+| `--spread` | 30000 to 30299 | Before `f4b695b4`, with eras that retire slowly | 30044 failed in the simulator's own lookup of a route. |
+| `--spread` | 40000 to 40274 | `dd87fd98` | 40098 raised in a part whose stripe's leader had stopped leading; that is fixed. 40066 found [bug 403](bug-403-invoice-waits-on-a-closed-replica.md), which is fixed too. |
+| `--going-back` | 1000 to 1974 | The parent of `f4b695b4` | Passed |
+
+Before the release, 5,400 seeds ran with `--spread`, in batches of 200, each on the newest commit:
+
+| Seeds | Code | Result |
+|---|---|---|
+| 20000 to 21199 | `4b221556` to `f2f1771d` | Passed |
+| 21200 to 21999 | `495dc7e8` to `5839ba70` | 21306, 21443, 21678, 21800 and 21966 met [a regression](bug-480-a-backlog-deposes-every-leader.md). 21734 found [bug 455](bug-455-a-new-term-drops-unreadable-entries.md), a loss. |
+| 22000 to 22799 | `039d72e4` to `821b8d4d`, with the first fix | Passed |
+| 22800 to 25399 | `4eb9bfad` to `8f9f78b6`, with both | Passed |
+
+Each failure was traced on its own commit, or on one where it still failed. Those six seeds pass with both fixes, and so do 30000 to 30099 with `--going-back`.
+So the final protocol has passed about 2,700 seeds, and not the aim of 5,000. One loss in 5,400 seeds suggests that more would find more.
+
+A seed's time is spread thinly over some 200,000 calls, most of them the log's protocol for ten rounds a second. Lighter handles in the loop, logs that don't scan their entries and rarer garbage
+collection took three seeds from 43 s of CPU to 32, with the same histories (one run each, on a busy machine). Fewer rounds would save more, but would test other timings than the real ones.
+A later profile was flat too: no function took over 2.5% of a seed's 8 to 10 s. So 5,000 seeds need about 12 core-hours.
 
 ## What is left
 
 In order of importance.
 
-1. **Many machines.** Nothing above was measured on more than one, or with default windows. Expect these limits, in this order:
-   - A new stripe copies *all* runs of the log before it, to its leader and its standby: 13 bytes for each id of the last 17 minutes. Cutting runs by share would divide that by the number of stripes.
-   - A read waits for a round that begins after it, so for up to two rounds. Rounds don't overlap.
-   - A step waits for its slowest part. Then the closing's count, the home's part and the commit follow in turn, while the stripes' workers are idle.
-   - The home's leader alone plans replays, uploads to the bucket, and tries new custom rules on the open windows. A replay task reads all shares of its minutes.
-2. **The catalog.** Shares are never merged, and every file is in the home's checkpoint. Ten times the standard load for 100 days would be about 940,000 files. Merge old archives to a larger size, and
-   move closed days' lists into files.
-3. **The pause of a resize** ([bug 392](bug-392-resize-pauses-too-long.md)) misses its target under load, so spreading by load must stay off. Measure it again first. If the backlog is still the cause, let the home refuse impressions gradually before `Drained`, and
-   give its step priority. Events that reach an old log are refused; the gateway could divide them again.
-4. **Returning to one log rebuilds the home's fold,** and reads wait for that. The home could inherit ids beforehand, as a planned stripe does.
-5. **`trust-disks` is needed for each log.** If it takes a home back to before a resize, the newer stripes are deleted with their unarchived events, although their disks are sound ([bug 391](bug-391-home-goes-back-before-a-resize.md)).
-6. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
-7. **Very many rows** ([bug 393](bug-393-new-view-of-many-campaigns.md)). With 1.2 million campaigns in a minute, a new view took 50 s on a busy machine, and status said that the home's nodes had failed repeatedly. This was not traced. `Recounted` and the checkpoint handle a whole
-   minute's rows, or more, in one turn of the loop.
-8. **More seeds.** The aim is 5,000. Since the last fault that a seed found, 353 have run and passed, 79 of them on the present code. A seed takes about 7 s of a core, since a round is a commit.
-9. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe can't say which one, since a home's silence carries no cause; status does. `kestrel cluster set` can return a moment before the stripes have a
-   longer retention. Serving processes never forget the routes of ended stripes.
+1. **An overloaded partition takes seconds to spread.** See [resizing without a step](resizing-without-a-step.md).
+2. **A first spread after a long run.** Each of the first stripes still takes all runs of the partition's own log: 4 GB at 250,000 events a second. It has not been measured, and may take a minute.
+   It is no part of the pause. See [giving new stripes their ids](warming-stripes.md).
+3. **A return to one log has a step in its pause.** Late events that need the bucket, or a worker that hangs just then, make it as long as that step.
+4. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
+5. **More seeds.**
+6. **A home that loses the record of a step** loses the events that its stripes dropped for it, although the files may still be on their disks.
+7. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe can't say which one, since a home's silence carries no cause; status does.
+
+[Growth on many machines](growth-on-many-machines.md) has the limits of steady throughput, and [the catalog](full-size-catalog.md) those of files.

@@ -69,6 +69,38 @@ One request of 10 KB and its answer, over 500 sessions, including the system cal
 The cost is OpenSSL's own, so linking it from C would gain little, and would need its headers at every installation. Memory buffers also keep one
 way of writing for both kinds of socket. This kernel has no TLS of its own.
 
+#### Where that cost goes
+
+`experiments/tls/record_costs.py` leaves the system calls out: 1,000 cold sessions, a request of two records and 10 KB, and an answer of 350 bytes.
+EPYC of family 26, medians of 25 rounds in turn, in a quieter and a busier minute. Figures are µs.
+
+| | Decrypting | Encrypting |
+|---|---|---|
+| Two memory buffers for each session | 10.3; 15.5 | 3.0; 4.2 |
+| One pair of buffers for all sessions | 8.8; 13.6 | 3.2; 4.7 |
+| **And no new object for each record: kept** | 8.6; 12.4 | 3.2; 4.6 |
+| Through `ssl`'s private object | 8.6; 12.3 | 3.2; 4.6 |
+| OpenSSL 3.0 called from C | 7.9; 10.8 | 3.3; 4.4 |
+| OpenSSL 4.1 inside `cryptography`, through its raw bindings | 11.7, in the busier minute | 5.9 |
+| The same with AES-128 in place of AES-256 | 11.2 | 5.7 |
+
+The cipher is 2.7 µs of a request, and 0.1 of an answer. So an answer's 3 µs, and most of a request's other 5, are spent on a session's state, which has left
+the caches since its last use. No binding changes that. Calling OpenSSL from C would save 1% of a node's CPU, and would rest on the layout of CPython's private
+objects. The newer library and the shorter key save nothing in all. I had expected Python's calls and the cipher to matter, and neither does.
+
+### Between nodes
+
+`experiments/tls/peer_costs.py`: both ends of one message, with the system calls.
+
+| Bytes | Plain, µs | TLS | TLS in slices of 256 KiB: kept |
+|---|---|---|---|
+| 100 | 17 to 22 | 23 to 37 | The same |
+| 400,000 | 215 to 290 | 430 to 730 | 450 to 540 |
+| 1,300,000 | | 1,820; 1,860 | 1,530; 1,490 |
+
+The floor is the plain cost and 0.54 ns a byte for the cipher at both ends, so slices are within about a tenth of it. Slices of 64 and 128 KiB were no better.
+A saturated node sends about 230 messages a second, in 10 to 20 turns. I did not merge more of them: by my estimate a third belong to range queries, and the others belong to different phases of a turn.
+
 ### Readers
 
 Two cores, 50,000 events/s, two designs at a time on different cores, once each. `experiments/tls` has the second.
@@ -82,7 +114,14 @@ Two cores, 50,000 events/s, two designs at a time on different cores, once each.
 
 I expected relaying to cost a third of answering. For small stream messages it costs the node as much, so answering them there takes a fifth
 less CPU in all. The relay stays because it bounds what a reader can cost the node: floods and large advertisers are rendered elsewhere, at a
-lower priority. Left to try: one channel for all of a process's connections, which would save two system calls for each message.
+lower priority.
+
+Streams' messages now reach the relay through one channel for each serving process (`http/outbox.py`). A connection's own socket still carries all else, and any
+message that is large, or whose client is slow. So back-pressure and the end of a connection work as before. With 1,200 streams and 4,400 messages a second, beside
+the control and then swapped, nodes and serving processes took 0.97 and 1.09 cores against 1.09 and 1.17. That is 18 to 27 µs less for each message, nearly all in the node.
+
+What is left in the node is 35 to 40 µs, of which the kernel's write has 20 to 30 and OpenSSL about 7. A native pass could save only the other 5, so I wrote none. Nor is
+a message shared among subscribers: each states its own age, and the benchmark's 2,000 streams have 2,000 advertisers.
 
 Sending readers to another process before the handshake is impossible on one address, since nothing tells them from senders yet.
 
@@ -95,6 +134,20 @@ Sending readers to another process before the handshake is impossible on one add
 - A thread was not tried. On shared cores it would have needed the old control by the node's wait for a core.
 - Sessions resume at the node that made them, also after a renewal. That saved almost nothing here (2.16 against 2.21 ms), since the key exchange is
   the cost. So the Python client doesn't resume yet.
+
+### What the change to balancing costs
+
+Plain HTTP, half of the events in one advertiser, a core for each node, on a busy EPYC of family 26. The versions ran in turn, and every count was right.
+The table has freshness p99 in ms, and in brackets the cores of the busiest node.
+
+| | 0.4.0, which moves up to 30% a second | Today's balancing | None |
+|---|---|---|---|
+| Three nodes, 220,000 events/s, twice | 228; 343 | 254; 705 | 395; 492 |
+| Five nodes, 330,000 | 202 (0.36) | 289 (0.39) | 298 (0.41) |
+| Five nodes, 560,000 | 517 (0.56) | 292 (0.48) | 340 (0.48) |
+
+The gaps are within this machine's noise, so the slower balancing shows no cost here, and balancing as such shows little gain. The versions also differ in their cost for each event.
+With few nodes, each leads or folds a part of the dominant advertiser, and they differ too little. Balancing stays for [large clusters](growth-on-many-machines.md), where one node can be far busier than the rest.
 
 ### Steering at connection time
 

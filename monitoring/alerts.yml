@@ -31,13 +31,19 @@ groups:
         annotations:
           summary: "No running node has a copy of {{ $value }} files of partition {{ $labels.partition }}"
       - alert: KestrelPartitionWithoutLeader
-        expr: max(kestrel_partitions) - (count(max by (partition) (kestrel_replica_leading) == 1) or vector(0)) > 0
+        expr: max(kestrel_partitions) - (count(max by (partition) (kestrel_replica_leading{stripe=""}) == 1) or vector(0)) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions have no leader"
+      - alert: KestrelStripeWithoutLeader
+        expr: max by (partition, stripe) (kestrel_replica_leading{stripe!=""}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Stripe {{ $labels.stripe }} of partition {{ $labels.partition }} has no leader"
       - alert: KestrelCountsStale
-        expr: min by (partition) (kestrel_partition_freshness_seconds) > 3
+        expr: min by (partition) (kestrel_partition_freshness_seconds{stripe=""}) > 3
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -55,11 +61,11 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} is close to refusing late events"
       - alert: KestrelReplicaMissing
-        expr: sum by (partition) (kestrel_replica_caught_up) < 3
+        expr: sum by (partition, stripe) (kestrel_replica_caught_up) < 3
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Partition {{ $labels.partition }} has fewer than three replicas in step"
+          summary: "Partition {{ $labels.partition }}{{ with $labels.stripe }}, stripe {{ . }},{{ end }} has fewer than three replicas in step"
       - alert: KestrelCopiesMissing
         expr: max by (partition) (kestrel_partition_missing_copies) > 0
         for: 30m
@@ -162,7 +168,7 @@ groups:
         annotations:
           summary: "An upgrade was begun over an hour ago, and is not finished"
       - alert: KestrelAlarmRaised
-        expr: kestrel_node_alarms > 0 or sum without (partition) (kestrel_replica_alarms) > 0
+        expr: kestrel_node_alarms > 0 or sum without (partition, stripe) (kestrel_replica_alarms) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

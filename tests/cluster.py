@@ -99,16 +99,16 @@ def event(event_id: str, advertiser: str = "a1", campaign: str = "c1", **fields:
 
 
 class Cluster:
-    """`flags` go to `kestrel up`. Dead nodes stay dead, unless `supervised`."""
+    """`flags` go to `kestrel up`. Dead nodes stay dead, unless `supervised`. `room` nodes can be added."""
 
-    def __init__(self, folder: Path, *flags: str, nodes: int = 3, supervised: bool = False) -> None:
+    def __init__(self, folder: Path, *flags: str, nodes: int = 3, supervised: bool = False, room: int = 6) -> None:
         self.dir = folder
         self.nodes: list[dict[str, Any]] = []
         self.gateways: list[str] = []
         self.admin_token = ""
         self.up: subprocess.Popen[bytes] | None = None
         self._flags = [*flags, "--nodes", str(nodes), *([] if supervised else ["--no-restart"])]
-        self._ports = Ports(10 * nodes + 60)
+        self._ports = Ports(10 * (nodes + room))
         self.port = self._ports.first
         self._grown = False
         self._own: list[subprocess.Popen[bytes]] = []
@@ -240,7 +240,7 @@ class Cluster:
             entry["pid"], self._processes[process.pid] = process.pid, psutil.Process(process.pid)
 
     def add_node(self, *flags: str) -> int:
-        """Starts one more node (six at most), on a machine of its own. `flags` go to `kestrel node`."""
+        """Starts one more node, on a machine of its own. `flags` go to `kestrel node`."""
         index = len(self.nodes)
         name, port, folder = f"n{index}", self.port + 10 * index, str(self.dir / f"n{index}")
         own = ["--name", name, "--machine", name, "--dir", folder, "--port", str(port), *flags]

@@ -20,13 +20,15 @@ from pathlib import Path
 from .crowd import CROWD
 from .disasters import DISASTERS, ETCD_DISASTERS, RULE_DISASTERS, THREE_NODE_DISASTERS
 from .faults import ETCD_FAULTS, NODE_FAULTS, ZONE_FAULTS
-from .local import PORTS, Local
+from .local import PORTS, Local, enter_namespaces
+from .machines import ETCD_MACHINE_FAULTS, MACHINE_FAULTS, Machines
 from .parts import BUCKET_FAULTS, PART_FAULTS
 from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
-from .spreading import Spreading
-from .strains import STRAINS, Strains
+from .spreading import RESIZE_FAULTS, Spreading, SpreadingAfterUpgrade
+from .strains import STRAINS
+from .surges import Surges
 from .upgrade import Upgrade
 from .verdict import check, report
 
@@ -45,6 +47,8 @@ def _arguments() -> argparse.Namespace:
     add("--crowd", type=int, default=0, help=f"idle streams at each gateway; {CROWD} make it start more processes")
     add("--pollers", type=int, default=0, help="dashboards that each repeat one poll, all at once, every second")
     add("--senders", type=int, help="at most so many requests are under way, and no connection is held idle")
+    add("--bulky", action="store_true", help="give every 23rd event an unknown field of up to 12 kB")
+    add("--plain", action="store_true", help="declare no types, sums or views, as most clusters don't")
     add("--settle", type=float, default=120, help="seconds allowed for finishing, once the last window can close")
     add("--record", type=Path, help="where to save the record (default: a temporary folder, if the run fails)")
     add("--recheck", type=Path, metavar="RECORD")
@@ -59,7 +63,9 @@ def _arguments() -> argparse.Namespace:
     add("--etcd", action="store_true", help="start and fail a real etcd")
     add("--bucket", action="store_true", help="start and fail a bucket, and two spare history nodes")
     add("--tls", action="store_true", help="give the nodes certificates, for clients and peers")
+    add("--machines", action="store_true", help="give each node a disk and links that can fail; needs root")
     add("--spread", action="store_true", help="spread every partition, and change its number of logs during faults")
+    add("--surge", type=int, metavar="RATE", help="before each fault, overload a partition with so many events/s")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
@@ -70,31 +76,33 @@ def _arguments() -> argparse.Namespace:
         help="begin with this interpreter's Kestrel, and upgrade under the load",
     )
     add("--finishing", choices=["kill", "kill-all", "power-cut"], help="what happens at each step of finishing")
-    names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS
-    names += STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
+    names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS + MACHINE_FAULTS + ETCD_MACHINE_FAULTS
+    names += RESIZE_FAULTS + STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
     add(
         "--faults",
-        help=f"'none', 'all', 'parts', 'bucket', 'strains', 'disasters', or some of {', '.join(names)}",
+        help=f"'none', 'all', 'parts', 'bucket', 'machines', 'strains', 'disasters', or some of {', '.join(names)}",
     )
     options = parser.parse_args()
     possible = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS * (options.zones >= 3) + ETCD_FAULTS * options.etcd
-    possible += BUCKET_FAULTS * options.bucket
+    machines = MACHINE_FAULTS + ETCD_MACHINE_FAULTS * options.etcd
+    possible += BUCKET_FAULTS * options.bucket + machines * options.machines
     disasters = DISASTERS + THREE_NODE_DISASTERS * (options.nodes == 3) + ETCD_DISASTERS * options.etcd
     groups = {"": possible, "none": [], "parts": PART_FAULTS, "bucket": BUCKET_FAULTS, "disasters": disasters}
-    groups |= {"strains": STRAINS, "all": possible + STRAINS}
+    groups |= {"machines": machines, "strains": STRAINS, "all": possible + STRAINS}
     options.faults = [kind for word in (options.faults or "").split(",") for kind in groups.get(word, [word])]
-    if unknown := set(options.faults) - {*possible, *STRAINS, *disasters}:
-        parser.error(
-            f"{', '.join(unknown)}: no such fault, or it needs --etcd, --bucket, --tls, --zones 3 or --nodes 3"
-        )
+    if unknown := set(options.faults) - {*possible, *STRAINS, *disasters, *RESIZE_FAULTS * options.spread}:
+        needs = "--etcd, --bucket, --machines, --spread, --zones 3 or --nodes 3"
+        parser.error(f"{', '.join(unknown)}: no such fault, or it needs {needs}")
     if {"metadata-emptied", "metadata-outdated"} & {*options.faults} and (
         added := {"add-and-drain", "replace", "lose-machine"} & {*options.faults}
     ):
         parser.error(f"{', '.join(added)}: `kestrel up --recover-metadata` would not know the added nodes")
-    if (options.bucket or options.tls) and set(options.faults) & set(disasters):
-        parser.error("--bucket and --tls can't be mixed with disasters")
-    if options.spread and (options.upgrade_from or options.url):
-        parser.error("--spread can't be mixed with --upgrade-from or --url")
+    if (options.bucket or options.tls or options.machines) and set(options.faults) & set(disasters):
+        parser.error("--bucket, --tls and --machines can't be mixed with disasters")
+    if options.url and (options.spread or options.machines):
+        parser.error("--spread and --machines can't be mixed with --url")
+    if options.surge and (options.url or options.spread or options.upgrade_from or options.nodes <= 3):
+        parser.error("--surge needs --nodes 4 or more, and can't be mixed with --url, --spread or --upgrade-from")
     if options.requests < 1:
         parser.error("--requests must be at least 1")
     if options.url and not os.environ.get("KESTREL_TOKEN"):
@@ -109,19 +117,27 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
     load = options.seed, options.duration, options.rate, options.requests, options.advertisers, options.readers
     trap = not options.url and any(kind in RULE_DISASTERS for kind in options.faults)
     crowds = options.crowd, options.pollers, options.senders
-    plan = Plan(*load, options.settle, error, options.may_wait, trap, options.python, *crowds)
+    plan = Plan(
+        *load, options.settle, error, options.may_wait, trap, options.python, *crowds, options.bulky, options.plain
+    )
     if options.url:
         urls = [url.rstrip("/") for each in options.url for url in each.split(",") if url]
         return await run(urls, os.environ["KESTREL_TOKEN"], plan, None)
-    cluster = Local(folder / "cluster", options.port, options.upgrade_from or options.python, trap, options.bucket)
+    python = options.upgrade_from or options.python
+    cluster = Local(folder / "cluster", options.port, python, trap, options.bucket, options.machines)
     say(f"starting a cluster in {cluster.folder}")
     try:
         await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
         if options.tls:
             await cluster.secure()
-        upgrade = partial(Upgrade, python=options.python, finishing=options.finishing)
-        faults = upgrade if options.upgrade_from else Spreading if options.spread else Strains
-        record = await run(cluster.urls, cluster.token, plan, lambda *it: faults(cluster, options.faults, *it).run())
+        upgrading = SpreadingAfterUpgrade if options.spread else Upgrade
+        upgrade = partial(upgrading, python=options.python, finishing=options.finishing)
+        faults = upgrade if options.upgrade_from else Spreading if options.spread else Machines
+        inject = partial(Surges, rate=options.surge) if options.surge else faults
+        record = await run(cluster.urls, cluster.token, plan, lambda *it: inject(cluster, options.faults, *it).run())
+        came = {fault.what.split()[0].rstrip(":") for fault in record.faults}
+        if unreached := sorted({*options.faults} - came):
+            say(f"the load ended before these faults came: {', '.join(unreached)}")
         ended = [node for node in cluster.nodes + cluster.spares if not node.running]
         record.troubles += [("recovery", f"{node.name} ended by itself") for node in ended]
         if options.crowd >= CROWD and cluster.most_serving < 2:
@@ -135,6 +151,8 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
 
 def main() -> int:
     options = _arguments()
+    if options.machines:
+        enter_namespaces()
     gc.set_threshold(100_000, 50, 1000)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from .check_answers import is_plain
+from .check_measures import events_in
 from .events import PROFILES
 from .findings import Findings, milliseconds, total
 from .record import MINUTE, VALID, VERDICTS, Answer, Breakdown, Log, Record, Window, clock
@@ -105,7 +106,7 @@ class Records:
         """Its total says how far into the log it has read. Of the network's rows, only this advertiser's are judged."""
         reply, name, alone = asked.reply, self._record.advertisers[self._advertiser], asked.advertiser is not None
         by, starts = [each for each in asked.by if each != "advertiser"], range(asked.start, asked.end, MINUTE)
-        sizes = [sum(_tally(row)) for row in reply["rows"]]
+        sizes = [events_in(row) for row in reply["rows"]]
         own = [row for row in reply["rows"] if row.get("advertiser", name) == name]
         rows, other = {tuple(row[each] for each in by): _tally(row) for row in own}, _tally(reply["other"])
         if sizes != sorted(sizes, reverse=True) or len(rows) != len(own) or len(sizes) > asked.top:

@@ -105,10 +105,7 @@ class Disasters(Faults):
     @contextlib.asynccontextmanager
     async def _stopped(self, processes: Sequence[Process]) -> AsyncIterator[None]:
         """As by a power cut."""
-        await asyncio.gather(*(each.end() for each in processes))
-        for each in processes:
-            if isinstance(each, Node):
-                each.clear_memory()
+        await self._lose_power(processes)
         yield
         for each in processes:
             each.start()

@@ -1,5 +1,6 @@
 """The workload. An event is an advertiser, a key, a time and one of a few thousand profiles."""
 
+import hashlib
 import itertools
 import json
 import random
@@ -75,6 +76,13 @@ _TEXTS = [json.dumps(structs.asdict(each), ensure_ascii=False, separators=(",", 
 
 def event_id(key: int) -> str:
     return f"e{key}" if key % 4 == 0 else f"{key:08x}-5a17-4c0d-8e11-00000000beef"
+
+
+def bulk(record: Record, serial: int) -> str | None:
+    """The text of a large unknown field, if that event has one."""
+    if not record.bulky or serial % 23:
+        return None
+    return hashlib.shake_128(b"%d" % serial).hexdigest(serial % 6007)
 
 
 def plan_spans(settings: Settings, began: float, ended: float) -> list[tuple[int, int]]:
@@ -161,6 +169,8 @@ class Workload:
                 whole = datetime.fromtimestamp(time // 1000, _ZONE)
                 time = f'"{(whole + timedelta(milliseconds=time % 1000)).isoformat()}"'
             profile = _TEXTS[events.profile[n]]
+            if (text := bulk(self._record, n)) is not None:
+                profile = f'"bulk":"{text}",{profile}'
             lines.append(f'{{"id":"{event_id(events.key[n])}","advertiser":"{name}","time":{time},"n":{n},{profile}')
         return lines
 

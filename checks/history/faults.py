@@ -24,7 +24,7 @@ NODE_FAULTS = [
     *("power-cut", "power-cut-two", "power-cut-and-kill", "crash-and-harm"),
 ]
 ZONE_FAULTS = ["lose-zone"]
-ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill"]
+ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill", "power-cut-with-etcd"]
 _RECOVERY_S = 150
 _CURE_S = 90
 """A hung worker is replaced after a minute. The rest is for noticing it, and for the work that has piled up."""
@@ -45,6 +45,7 @@ class Faults:
         self._cluster, self._kinds, self._senders = cluster, kinds, senders
         self._record, self._gateways, self._operators = record, gateways, operators
         self._draw = random.Random(f"faults {record.seed}")
+        self._stalls = random.Random(f"stalls {record.seed}")
         self._deck: list[str] = []
         self._harmed: set[str] = set()
         self._leaders: set[str] = set()
@@ -52,6 +53,9 @@ class Faults:
 
     async def run(self) -> None:
         await asyncio.sleep(3)
+        await self._go_on()
+
+    async def _go_on(self) -> None:
         await self._suffer_until(self._record.ended)
 
     async def _suffer_until(self, end: float) -> bool:
@@ -139,16 +143,14 @@ class Faults:
         for each in processes:
             each.start()
 
-    async def _cut_power(self, nodes: Sequence[Node], meanwhile: Callable[[], object] | None = None) -> None:
+    async def _cut_power(self, nodes: Sequence[Process], meanwhile: Callable[[], object] | None = None) -> None:
         """Unlike a kill, this leaves a node no proof that its disk is current."""
+        await self._lose_power(nodes)
+        await self._down(nodes, meanwhile)
 
-        def while_down() -> None:
-            for node in nodes:
-                node.clear_memory()
-            if meanwhile:
-                meanwhile()
-
-        await self._down(nodes, while_down)
+    async def _lose_power(self, processes: Sequence[Process]) -> None:
+        stall = self._stalls.choice([0, 0.05, 0.3])
+        await asyncio.gather(*(each.lose_power(stall) for each in processes))
 
     async def _freeze(self, processes: Sequence[Process]) -> None:
         for each in processes:
@@ -182,7 +184,9 @@ class Faults:
 
     async def power_cut_and_kill(self) -> None:
         """One machine loses power, and the processes on all others crash."""
-        await self._down(self._cluster.nodes, self._nodes(1)[0].clear_memory)
+        [unlucky], nodes = self._nodes(1), self._cluster.nodes
+        await asyncio.gather(*(node.lose_power() if node is unlucky else node.end() for node in nodes))
+        await self._down(nodes)
 
     async def crash_and_harm(self) -> None:
         """The machine stays up, so its memory tells of more than the disk still has."""
@@ -283,8 +287,8 @@ class Faults:
             await asyncio.sleep(5)
 
         def restore() -> None:
-            shutil.rmtree(node.folder)
-            shutil.copytree(snapshot, node.folder)
+            empty_folder(node.folder)
+            shutil.copytree(snapshot, node.folder, dirs_exist_ok=True)
 
         await self._cut_power([node], restore)
 
@@ -378,6 +382,9 @@ class Faults:
         for member in self._cluster.etcd:
             member.start()
 
+    async def power_cut_with_etcd(self) -> None:
+        await self._cut_power([*self._cluster.nodes, *self._cluster.etcd])
+
     async def etcd_outage_and_kill(self) -> None:
         await self._down([*self._cluster.etcd, *self._nodes(1)])
 
@@ -397,8 +404,11 @@ async def _stream_until_exact(reader: Reader, advertiser: int, end: int) -> None
 
 
 def empty_folder(folder: Path) -> None:
-    shutil.rmtree(folder)
-    folder.mkdir()
+    for path in folder.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
 
 
 def flip(path: Path, draw: random.Random, bits: int = 3) -> None:

@@ -24,6 +24,18 @@ def trust() -> ssl.SSLContext:
     return ssl.create_default_context(cafile=os.environ.get("KESTREL_CA_FILE"))
 
 
+async def _never_repeat_a_write(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """aiohttp repeats a PUT whose connection ends, and reports only the second attempt. The record needs both."""
+    try:
+        return await send(request)
+    except aiohttp.ClientConnectionError as error:
+        if request.method == "GET" or isinstance(error, aiohttp.ClientConnectorError):
+            raise
+        raise aiohttp.ClientError from error
+
+
 @dataclass
 class Reply:
     gateway: str
@@ -49,6 +61,7 @@ class Gateways:
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=5, ssl=trust()),
             headers={"Authorization": f"Bearer {token}"},
             read_bufsize=1 << 20,
+            middlewares=[_never_repeat_a_write],
         )
         self._resting: dict[str, float] = {}
 

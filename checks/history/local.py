@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import Collection
 from pathlib import Path
 
 from .bucket import URL, Bucket
+from .disks import Disk
 from .process import Process
 
 PORTS = 200
@@ -18,10 +21,24 @@ MOST_NODES = 18
 GONE_AFTER_S = 20
 WORKERS = (
     *("read", "stream", "step", "recount", "lists", "scan", "log", "compact", "audit", "replay", "breakdown"),
-    *("books", "spend"),
+    *("books", "spend", "series"),
 )
 SERVING = "kestrel.gateway.serving_process"
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
+_FIRST_GROUP = 50_000
+_INSIDE = "KESTREL_CHECK_NAMESPACES"
+
+
+def enter_namespaces() -> None:
+    """Starts this program again with mounts and a network of its own, so that its disks and cuts end with it."""
+    if os.environ.get(_INSIDE) != str(os.getpid()):
+        environment = os.environ | {_INSIDE: str(os.getpid())}
+        os.execvpe("unshare", ["unshare", "--mount", "--net", *sys.orig_argv], environment)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    groups = range(_FIRST_GROUP, _FIRST_GROUP + MOST_NODES)
+    marks = "".join(f"ct direction original meta skgid {group} ct mark set {group};" for group in groups)
+    chain = f"table inet callers {{ chain leaving {{ type filter hook output priority 0; {marks} }}; }}"
+    subprocess.run(["nft", chain], check=True)
 
 
 class Node(Process):
@@ -36,8 +53,15 @@ class Node(Process):
     def url(self) -> str:
         return f"{'https' if self.flag('--tls-cert') else 'http'}://127.0.0.1:{self.flag('--port')}"
 
-    def clear_memory(self) -> None:
-        """Deletes a dead node's note of its progress, as a power cut does. Each note begins with its log's path."""
+    def start_with(self, python: str, tripwires: Path | None) -> None:
+        program = [str(Path(__file__).with_name("tripwires.py"))] if tripwires else ["-m", "kestrel"]
+        self.command = [python, "-P", *program, *self.command[self.command.index("node") :]]
+        self.env = self.env | {"KESTREL_TRIPWIRES": str(tripwires)}
+        self.start()
+
+    async def lose_power(self, stall: float = 0) -> None:
+        """That also deletes the node's note of its progress. Each note begins with its log's path."""
+        await super().lose_power(stall)
         own = bytes((self.folder / "log").resolve()) + b"\0"
         for path in Path("/dev/shm").glob("kestrel-progress-*"):
             with contextlib.suppress(OSError), path.open("rb") as note:
@@ -80,9 +104,11 @@ class Node(Process):
 
 
 class Local:
-    def __init__(self, folder: Path, port: int, python: str, trap: bool, bucket: bool) -> None:
+    def __init__(self, folder: Path, port: int, python: str, trap: bool, bucket: bool, machines: bool = False) -> None:
         self.folder, self._port = folder, port
         self.python = python
+        self._machines = machines
+        self._disks: dict[str, Disk] = {}
         root = Path(__file__).parents[2]
         own = [root / "tests/bucket/quick"] * bucket + [root] * trap
         search = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), *map(str, own)])
@@ -110,6 +136,9 @@ class Local:
     async def start(self, nodes: int, zones: int, etcd: bool, partitions: int | None) -> None:
         logs = self.folder / "logs"
         logs.mkdir(parents=True)
+        if self._machines:
+            (self.folder / "images").mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "images", self.folder / "images"], check=True)
         command = [*self._kestrel, "up", "--dir", str(self.folder), "--port", str(self._port), "--nodes", str(nodes)]
         command += ["--no-restart", "--gone-after", f"{GONE_AFTER_S}s", *COUNTING]
         command += ["--zones", str(zones)] if zones else []
@@ -140,6 +169,26 @@ class Local:
             Node(n["name"], n["command"], logs / f"{n['name']}.log", n["pid"], self.env) for n in found["nodes"]
         ]
         self.urls[:], self.token = found["gateways"], found["admin_token"]
+        if self._machines:
+            await asyncio.gather(*(node.end(signal.SIGTERM) for node in self.nodes))
+            for node in self.nodes:
+                before = node.folder.rename(self.folder / "moved")
+                shutil.copytree(before, self._give_machine(node).folder, dirs_exist_ok=True)
+                shutil.rmtree(before)
+                subprocess.run(["sync", "--file-system", node.folder], check=True)
+                node.start()
+            async with asyncio.timeout(180):
+                await self.command("cluster", "wait")
+
+    def _disk(self, name: str) -> Disk | None:
+        if self._machines and name not in self._disks:
+            self._disks[name] = Disk(self.folder / name, self.folder / "images")
+        return self._disks.get(name)
+
+    def _give_machine(self, node: Node) -> Node:
+        if self._machines:
+            node.disk, node.group = self._disk(node.name), _FIRST_GROUP + int(node.name[1:])
+        return node
 
     async def secure(self) -> None:
         """Restarts the nodes with a certificate, which `kestrel up` does not take."""
@@ -172,6 +221,7 @@ class Local:
             command += ["--listen-client-urls", urls[n], "--advertise-client-urls", urls[n]]
             command += ["--listen-peer-urls", urls[3 + n], "--initial-advertise-peer-urls", urls[3 + n]]
             self.etcd.append(Process(f"e{n}", [*command, "--initial-cluster", everyone], self.folder / f"etcd{n}.log"))
+            self.etcd[-1].disk = self._disk(f"etcd{n}")
             self.etcd[-1].start()
         return urls[:3]
 
@@ -188,7 +238,7 @@ class Local:
             command[command.index(flag) + 1] = str(value)
         node = Node(name, command, self.folder / "logs" / f"{name}.log", env=self.env)
         self.made += 1
-        node.start()
+        self._give_machine(node).start()
         return node
 
     async def retire(self, node: Node, number: int) -> None:
@@ -220,3 +270,6 @@ class Local:
             await member.end()
         if self.bucket:
             await self.bucket.stop()
+        if self._machines:
+            for folder in [disk.folder for disk in self._disks.values()] + [self.folder / "images"]:
+                subprocess.run(["umount", "--lazy", folder], check=False)

@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Any
 
 from .events import random_rules
@@ -18,6 +19,8 @@ class Operators:
         self._custom: dict[str, Any] = {"custom": {"trap": {}}} if trap else {}
         self._long_rules: dict[int, Any] = {}
         self._dating = random.Random(f"dates {record.seed}")
+        self.declaration: Callable[[], dict[str, Any]] = dict
+        """Gives each order's sums and views."""
         self.billed = range(min(8, len(record.advertisers)))
         self.about_to: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         """Set just before a call of that kind, so that a fault can be aimed at it."""
@@ -43,7 +46,7 @@ class Operators:
         """Returns its note. Activated epochs take turns between the cluster's first definition and version 1."""
         epochs, note = self._record.epochs or await self.list_epochs(), f"check {now():.3f}"
         definition = epochs[0]["definition"] if sum(each["activated"] for each in epochs) % 2 else 1
-        body = {"replay_from": start, "activate": activate, "note": note}
+        body = {"replay_from": start, "activate": activate, "note": note, **self.declaration()}
         await self._insist("POST", "/v1/epochs", body | {"rules": rules | self._custom, "definition": definition})
         return note
 

@@ -8,6 +8,8 @@ import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .disks import Disk
+
 
 @dataclass
 class Process:
@@ -18,14 +20,15 @@ class Process:
     log: Path
     pid: int = 0
     env: dict[str, str] = field(default_factory=dict)
+    disk: Disk | None = None
+    group: int | None = None
+    """The group that it runs as, by which the packet filter tells its connections."""
     _child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         with self.log.open("ab") as log:
-            env = {**os.environ, **self.env}
-            self._child = subprocess.Popen(
-                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, start_new_session=True
-            )
+            options = {"env": {**os.environ, **self.env}, "group": self.group, "start_new_session": True}
+            self._child = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **options)
         self.pid = self._child.pid
 
     @property
@@ -52,3 +55,17 @@ class Process:
             await asyncio.sleep(0.01)
         self.send(signal.SIGKILL)
         self.pid = 0
+
+    async def lose_power(self, stall: float = 0) -> None:
+        """Only a disk of its own drops what was not synced. That hangs for `stall` seconds first, to leave more."""
+        if self.disk is None:
+            await self.end()
+            return
+        with self.disk.hanging():
+            await asyncio.sleep(stall)
+            self.send(signal.SIGKILL)
+            failing = asyncio.ensure_future(self.disk.fail())
+            await asyncio.wait([failing], timeout=0.1)  # It takes effect at once, and may then wait for the device.
+        await failing
+        await self.end()
+        await self.disk.mount_again()

@@ -10,7 +10,7 @@ from typing import Any, Literal
 import aiohttp
 from msgspec import DecodeError, Raw, Struct, json
 
-from .events import CAMPAIGNS, PROFILES, event_id
+from .events import CAMPAIGNS, PROFILES, bulk, event_id
 from .gateways import BROKEN, Gateways
 from .record import DAY, MINUTE, Answer, Counts, Excerpt, Log, Record, Window, now, verdict_code
 
@@ -59,6 +59,7 @@ class _Event(Struct, forbid_unknown_fields=True, gc=False):
     user_agent: str | None = None
     publisher: str | None = None
     server: str | None = None
+    bulk: str | None = None
 
 
 class _Line(Struct, gc=False):
@@ -269,6 +270,7 @@ class Reader:
                 n = line.event.n
                 p, key, time = PROFILES[events.profile[n]], event_id(events.key[n]), events.time[n]
                 sent = _Event(key, p.type, name, p.campaign, time, n, p.user, p.ip, p.user_agent, p.publisher, p.server)
+                sent.bulk = bulk(self._record, n)
                 same = line.event == sent and events.advertiser[n] == advertiser
             except (DecodeError, IndexError):
                 same = False

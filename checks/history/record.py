@@ -25,11 +25,14 @@ VALID, DUPLICATE = 0, 1
 CAPPED, ABSENT, UNKNOWN = range(len(VERDICTS) - 3, len(VERDICTS))
 _CODES = {("invalid", rule): VERDICTS.index(rule) for rule in VERDICTS[2:ABSENT]}
 
-_OFFSET = time.time() - time.monotonic()
+_offset = time.time() - time.monotonic()
 
 
 def now() -> float:
-    return (time.monotonic() + _OFFSET) * 1000
+    """It never goes back, and follows the machine's clock when that is set forward, as the nodes do."""
+    global _offset
+    _offset = max(_offset, time.time() - time.monotonic())
+    return (time.monotonic() + _offset) * 1000
 
 
 def verdict_code(verdict: str | None, rule: str | None) -> int:
@@ -292,6 +295,38 @@ class Ordeal(Struct):
     claims: list[Claim] = []
 
 
+class Sold(Struct, array_like=True):
+    """An event for sums and views. `fields` has the JSON text of each further field."""
+
+    advertiser: int
+    type: str
+    key: int
+    time: int
+    profile: int
+    fields: dict[str, str]
+    is_durable: bool = False
+    saved_at: float | None = None
+
+
+class Sighting(Struct, array_like=True):
+    """An answer as it came. `sent` is 0 for a stream's message."""
+
+    reader: str
+    advertiser: int
+    view: str
+    sent: float
+    answer: bytes
+
+
+class Measured(Struct):
+    """All about the advertisers of `measures.py`. Each final log has positions and serials."""
+
+    advertisers: list[str]
+    events: list[Sold] = []
+    sightings: list[Sighting] = []
+    logs: dict[int, list[tuple[int, int]]] = {}
+
+
 class Record(Struct):
     seed: int
     settings: Settings
@@ -302,6 +337,7 @@ class Record(Struct):
     ended: float
     clock_error: float = 0
     may_wait: bool = False
+    bulky: bool = False
     events: Events = field(default_factory=Events)
     posts: list[Post] = []
     answers: list[Answer] = []
@@ -316,6 +352,7 @@ class Record(Struct):
     pages: list[Page] = []
     spends: list[Spend] = []
     floods: list[Flood] = []
+    measured: Measured | None = None
     faults: list[Fault] = []
     ordeals: list[Ordeal] = []
     troubles: list[tuple[str, str]] = []

@@ -20,6 +20,7 @@ _CLICK = [each.type == "click" for each in PROFILES]
 AS_LOGGED = 1000002
 """The built-in version that reads addresses and users as ad servers log them."""
 _Address = ipaddress.IPv4Address | ipaddress.IPv6Address
+_network = functools.cache(ipaddress.ip_network)
 
 
 def _hosts(text: str) -> Iterator[str]:
@@ -52,7 +53,7 @@ def first_rule(event: Profile, rules: dict[str, Any], definition: int = 1) -> st
         return "block_servers"
     if any(word.lower() in (event.user_agent or "").lower() for word in rules.get("block_user_agents", ())):
         return "block_user_agents"
-    networks = [ipaddress.ip_network(each, strict=False) for each in rules.get("block_ips", ())]
+    networks = [_network(each, strict=False) for each in rules.get("block_ips", ())]
     if any(address in network for address in _addresses(event.ip or "", definition) for network in networks):
         return "block_ips"
     return "block_users" if event.user in rules.get("block_users", ()) else None
@@ -79,6 +80,9 @@ class Judge:
             4 * CAMPAIGNS.index(each.campaign) + (each.type == "click") + 2 * (code != VALID)
             for each, code in zip(PROFILES, self._codes, strict=True)
         ]
+
+    def blocks(self, profile: int) -> bool:
+        return self._codes[profile] != VALID
 
     def verdicts(self, profiles: "array[int]") -> bytes:
         """As places in `VERDICTS`."""

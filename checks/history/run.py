@@ -16,6 +16,7 @@ from .crowd import hold_streams
 from .events import plan_spans
 from .feeds import Pacer, Warehouse
 from .gateways import Gateways
+from .measures import Measures
 from .operators import Operators
 from .pollers import Poller
 from .readers import Reader
@@ -44,6 +45,8 @@ class Plan:
     crowd: int
     pollers: int
     senders: int | None
+    bulky: bool
+    plain: bool
 
 
 def say(text: str) -> None:
@@ -55,9 +58,12 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
     gateways, dashboards = Gateways(urls, token), Gateways(urls, token)
     async with gateways.session, dashboards.session:
         record = _begin(await _settings(gateways), plan)
+        operators = Operators(record, gateways, plan.trap)
+        measures = Measures(record, gateways, operators)
+        if not plan.plain:
+            await _declare(measures, record, plan)
         say(f"seed {plan.seed}: {plan.rate:,} events/s for {plan.duration:g} s, {len(record.advertisers)} advertisers")
         senders = Senders(record, gateways, plan.rate, plan.requests, plan.senders)
-        operators = Operators(record, gateways, plan.trap)
         analysts = Analysts(record, gateways, plan.python)
         feeds: list[Warehouse | Pacer] = [Warehouse(record, gateways, step) for step in ("minute", "hour", "day")]
         feeds.append(Pacer(record, gateways))
@@ -80,7 +86,8 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
                 watchers.append(group.create_task(polling.poll(cursors=n % 3 / 2, among=3)))
                 watchers.append(group.create_task(streaming.stream(n // 2 % len(record.advertisers), delta=True)))
             work = [group.create_task(operators.run_invoices(each)) for each in operators.billed]
-            work.append(group.create_task(operators.run_epochs()))
+            watchers.append(group.create_task(measures.work()))
+            work.append(group.create_task(_run_epochs(measures, operators)))
             await asyncio.gather(senders.run(), *([inject(record, gateways, operators, senders)] if inject else []))
             say("the load has ended; waiting for windows, epochs and receipts")
             ending = _Ending(record, gateways, senders, operators, analysts, plan.settle)
@@ -88,8 +95,24 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
             for task in watchers:
                 task.cancel()
         say("reading final counts, invoices and logs")
-        await ending.collect(feeds)
+        await ending.collect(feeds, measures)
     return record
+
+
+async def _declare(measures: Measures, record: Record, plan: Plan) -> None:
+    """The run's time begins anew afterwards."""
+    try:
+        await asyncio.wait_for(measures.declare(), plan.settle)
+    except TimeoutError:
+        raise ConnectionError(f"the cluster did not take the sums and views within {plan.settle:g} s") from None
+    record.began = now()
+    record.ended = record.began + plan.duration * 1000
+    record.spans = plan_spans(record.settings, record.began, record.ended)
+
+
+async def _run_epochs(measures: Measures, operators: Operators) -> None:
+    await measures.replay()
+    await operators.run_epochs()
 
 
 async def _settings(gateways: Gateways) -> Settings:
@@ -108,7 +131,7 @@ def _begin(settings: Settings, plan: Plan) -> Record:
     names = [f"check-{tag}-{n}" for n in range(plan.advertisers or max(24, 4 * settings.partitions))]
     ended = began + plan.duration * 1000
     spans = plan_spans(settings, began, ended)
-    return Record(plan.seed, settings, names, spans, began, ended, plan.clock_error, plan.may_wait)
+    return Record(plan.seed, settings, names, spans, began, ended, plan.clock_error, plan.may_wait, plan.bulky)
 
 
 class _Ending:
@@ -159,7 +182,7 @@ class _Ending:
             await asyncio.sleep(1)
         self._ready.append(advertiser)
 
-    async def collect(self, feeds: list[Warehouse | Pacer]) -> None:
+    async def collect(self, feeds: list[Warehouse | Pacer], measures: Measures) -> None:
         record, slots = self._record, asyncio.Semaphore(6)
         seconds = self._patience + len(record.events.key) / 50_000
 
@@ -173,6 +196,7 @@ class _Ending:
         if not record.unfinished:
             await asyncio.gather(*(one("a feed did not catch up", each.catch_up) for each in feeds))
             await asyncio.gather(*(one("a flood was not counted", self._counting(each)) for each in record.floods))
+            await self._within(seconds, "no final read of the sums and views", measures.collect())
         await self._within(30, "epochs could not be listed", self._operators.list_epochs())
         await self._read_alarms()
 
@@ -204,7 +228,7 @@ class _Ending:
                 while (reply := await self._gateways.request("GET", "/v1/counts", params=query)).status != 200:
                     await asyncio.sleep(0.5)
                 for campaign, tally in reply.json()["windows"][0]["campaigns"].items():
-                    counted[int(campaign)] += sum(tally.values())
+                    counted[int(campaign)] += sum(count for kind, count in tally.items() if kind != "types")
             flood.counted = dict(counted)
 
         return count

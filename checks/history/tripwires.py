@@ -1,13 +1,15 @@
-"""Runs a node that freezes at each step of finishing an upgrade, so that the check can kill it exactly there.
+"""Runs a node that freezes at the steps of an upgrade or a resize, so that the check can kill it exactly there.
 
 It takes the arguments of `kestrel`. Only the first node to reach a step freezes, and says so by a file in the folder
-that `KESTREL_TRIPWIRES` names. This is the only part of the check that knows Kestrel's insides, and it judges nothing.
+that `KESTREL_TRIPWIRES` names. A step of a resize counts only while it has a folder there.
+This is the only part of the check that knows Kestrel's insides, and it judges nothing.
 """
 
 import contextlib
 import os
 import signal
 import sys
+from functools import partial
 from pathlib import Path
 
 from kestrel.cli.main import main
@@ -15,18 +17,23 @@ from kestrel.cluster import identity
 from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.view import ClusterView
 from kestrel.partition.partition import Partition
+from kestrel.stripes import reporting
 from kestrel.timeline.records import Level
 from kestrel.timeline.timeline import EFFECTS
 
 
 def trip(step: str) -> None:
-    with contextlib.suppress(FileExistsError):
+    with contextlib.suppress(FileExistsError, FileNotFoundError):
         Path(os.environ["KESTREL_TRIPWIRES"], step).symlink_to(str(os.getpid()))
         signal.raise_signal(signal.SIGSTOP)
 
 
+def subject(record: object) -> str:
+    return "the level" if isinstance(record, Level) else f"{type(record).__name__}/node"
+
+
 def install() -> None:
-    commit, write, propose, apply = ClusterView.commit, identity.write_private, Partition.propose, EFFECTS[Level]
+    commit, write, propose = ClusterView.commit, identity.write_private, Partition.propose
 
     async def committing(view, expect, values):
         if CLUSTER in values:
@@ -41,16 +48,20 @@ def install() -> None:
             trip("after raising a folder's format")
 
     async def proposing(partition, record, *arguments, **options):
-        if isinstance(record, Level):
-            trip("before logging the level")
+        trip(f"before logging {subject(record)}")
         return await propose(partition, record, *arguments, **options)
 
-    def applying(timeline, record):
-        trip("after committing the level")
+    def appending(append, partition, record):
+        trip(f"before logging {subject(record)}")
+        append(partition, record)
+
+    def applying(apply, timeline, record):
+        trip(f"after committing {subject(record)}")
         return apply(timeline, record)
 
     ClusterView.commit, identity.write_private, Partition.propose = committing, writing, proposing
-    EFFECTS[Level] = applying
+    reporting.append_unserved = partial(appending, reporting.append_unserved)
+    EFFECTS.update({kind: partial(applying, apply) for kind, apply in EFFECTS.items()})
 
 
 if __name__ == "__main__":

@@ -4,18 +4,20 @@ import asyncio
 import signal
 from pathlib import Path
 
+from .events import plan_spans
 from .gateways import Gateways
 from .local import Local, Node
+from .machines import Machines
 from .operators import Operators
-from .record import Record, now
+from .record import MINUTE, Record, now
 from .senders import Senders
-from .strains import Strains
 
 FINISHING_STEPS = 5
 """Those of `tripwires.py`."""
+_LEAST_LEFT_MS, _MOST_ADDED_MS = 10_000, 5 * MINUTE
 
 
-class Upgrade(Strains):
+class Upgrade(Machines):
     def __init__(
         self,
         cluster: Local,
@@ -34,19 +36,43 @@ class Upgrade(Strains):
         self._tripwires.mkdir()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            upgrading = group.create_task(self._upgrade(self._record.ended))
+            group.create_task(self._prolong_load(upgrading))
+            if await upgrading:
+                await self._go_on()
+
+    async def _prolong_load(self, upgrading: asyncio.Task[bool]) -> None:
+        """Every step of the upgrade and an epoch's activation must meet the load, also on a slow machine."""
+        record, latest = self._record, self._record.ended + _MOST_ADDED_MS
+        while now() < record.ended < latest:
+            if upgrading.done() and (record.may_wait or any(each["activated"] for each in record.epochs[1:])):
+                return
+            record.ended = max(record.ended, now() + record.settings.ahead_ms + _LEAST_LEFT_MS)
+            record.spans[:] = plan_spans(record.settings, record.began, record.ended)
+            await asyncio.sleep(0.2)
+
+    async def _upgrade(self, planned_end: float) -> bool:
         await asyncio.sleep(3)
-        half_time = (now() + self._record.ended) / 2
+        while not self._has_first_rates() and now() < planned_end:
+            await asyncio.sleep(0.1)
+        half_time = (now() + planned_end) / 2
         if not (await self._suffer("upgrade-node") and await self._suffer_until(half_time)):
-            return
+            return False
         steps = ["upgrade-node"] * len(self._running(self._old)) + ["downgrade-node", "upgrade-node", "finish-upgrade"]
         for done, step in enumerate(steps):
             # Each mix of releases gets a share of the load.
-            await asyncio.sleep(0 if self._kinds else (self._record.ended - now()) / 1000 / (len(steps) - done + 6))
+            await asyncio.sleep(0 if self._kinds else (planned_end - now()) / 1000 / (len(steps) - done + 6))
             if now() > self._record.ended:
                 self._record.troubles.append(("substance", f"the load had ended before {step}; raise --duration"))
             if not await self._suffer(step):
-                return
-        await self._suffer_until(self._record.ended)
+                return False
+        return True
+
+    def _has_first_rates(self) -> bool:
+        """A takeover can make 0.4.0 set them twice. See `journal/bug-453-rates-set-twice.md`."""
+        taken = {call.path for call in self._record.calls if (call.method, call.status) == ("PUT", 200)}
+        return len(taken) >= len(self._operators.billed)
 
     async def upgrade_node(self) -> None:
         await self._switch(self._old, self._new)
@@ -79,10 +105,8 @@ class Upgrade(Strains):
             everything = self._finishing != "kill"
             victims = [each for each in [*nodes, *cluster.etcd] if everything or each.pid in frozen]
             self._note(f"{self._finishing} {' and '.join(path.name for path in tripped)},")
-            await asyncio.gather(*(each.end() for each in victims))
-            if self._finishing == "power-cut":
-                for node in nodes:
-                    node.clear_memory()
+            cut = self._finishing == "power-cut"
+            await asyncio.gather(*(each.lose_power() if cut else each.end() for each in victims))
             for each in victims:
                 each.start()
 
@@ -93,9 +117,5 @@ class Upgrade(Strains):
         node = self._draw.choice(self._running(before))
         self._note(node.name)
         await node.end(signal.SIGTERM)
-        trips = self._finishing and after == self._new
-        program = [str(Path(__file__).with_name("tripwires.py"))] if trips else ["-m", "kestrel"]
-        node.command = [after, "-P", *program, *node.command[node.command.index("node") :]]
-        node.env = node.env | {"KESTREL_TRIPWIRES": str(self._tripwires)}
-        node.start()
+        node.start_with(after, self._tripwires if self._finishing and after == self._new else None)
         return node

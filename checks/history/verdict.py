@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 
-from . import check_answers, check_feeds, check_floods, check_ordeals, check_tops
+from . import check_answers, check_feeds, check_floods, check_measures, check_ordeals, check_tops
 from .check_epochs import Epochs
 from .check_ingest import DURABLE, NEVER_WRITTEN, Fates, pauses
 from .check_invoices import Books
@@ -51,6 +51,7 @@ def check(record: Record) -> Findings:
     findings.seen["deltas"] = record.deltas
     check_ordeals.check(record, findings)
     check_floods.check(record, findings)
+    check_measures.check(record, judges, findings)
     _check_progress(record, findings)
     return findings
 
@@ -125,7 +126,7 @@ def _check_progress(record: Record, findings: Findings) -> None:
         **dict.fromkeys(["log excerpts", "audits", "verdicts", "tops", "exact breakdowns"], 1),
     }
     if not record.may_wait:
-        least |= {"activated epochs": 1, "adjustments": 1, "files of evidence": 1}
+        least |= {"activated epochs": 2 if record.measured else 1, "adjustments": 1, "files of evidence": 1}
         least |= {"final tables of changes": 1, "final spends": 1}
     for name, count in least.items():
         if seen[name] < count:

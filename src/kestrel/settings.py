@@ -90,6 +90,12 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
         return (log_time + self.ahead_ms) // MINUTE_MS + 1
 
 
+class CountsRetention(Struct, frozen=True, forbid_unknown_fields=True):
+    retention_ms: int
+    floor: int
+    """As `Change.floor`, for the floor of the counts."""
+
+
 class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """An operator's new lateness, retention and types of event."""
 
@@ -102,6 +108,16 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """Earlier windows had closed when it was made, and a longer lateness doesn't reopen them."""
     types: Annotated[tuple[str, ...] | UnsetType, levels.NEW] = UNSET
     """All that have been added so far."""
+    counts: Annotated[CountsRetention | UnsetType, levels.NEW] = UNSET
+    """Until an operator sets it, counts expire with the raw records."""
+
+    @property
+    def counts_retention_ms(self) -> int:
+        return max(self.retention_ms, self.counts.retention_ms) if self.counts else self.retention_ms
+
+    @property
+    def counts_floor(self) -> int:
+        return self.counts.floor if self.counts else self.floor
 
     def of(self, settings: Settings) -> Settings:
         return replace(settings, lateness_ms=self.lateness_ms, retention_ms=self.retention_ms)

@@ -23,4 +23,7 @@ def test_every_count_is_right_through_each_fault(tmp_path):
     assert "sitecustomize" not in (tmp_path / "bench-cluster.log").read_text()
     worst = {each["fault"]: each["worst_10s_p99_ms"] for each in found["faults"]}
     assert list(worst) == names and found["events_checked"] == 25 * 2000
-    assert worst["delay"] > 150 and worst["freeze"] > 500 and worst["zone"] > 500
+    assert worst["delay"] > 150 and worst["freeze"] > 500
+    # A takeover counts its 500 ms of silence from the last heartbeat, which can be over 100 ms before the cut.
+    (log,) = tmp_path.rglob("n2.log")
+    assert worst["zone"] > 350 and "this machine is cut off" in log.read_text()

@@ -30,6 +30,7 @@ def test_each_change_of_settings_names_its_token(shared_cluster):
     assert ok(cluster.get("/v1/settings")) == {
         "lateness": "10m",
         "retention": "100d",
+        "counts_retention": "100d",
         "version": 0,
         "changes": [],
         "types": ["impression", "click"],

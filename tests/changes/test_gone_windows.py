@@ -2,6 +2,7 @@
 
 import json
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -9,8 +10,10 @@ from msgspec.structs import replace
 from kestrel.changes import lines
 from kestrel.counting.epoch import Rules
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.slowpath.lost_files import Backfiller
+from kestrel.storage.store import Unfetchable
 from kestrel.timeline import revisions
-from kestrel.timeline.records import AcceptLoss, Backfill, Book, Expire, Missing, Named
+from kestrel.timeline.records import AcceptLoss, Backfill, Book, Expire, Missing, Named, encode_record
 from kestrel.times import format_minute
 from tests.backup import story
 from tests.changes.test_against_counts import Follower, replay
@@ -70,6 +73,42 @@ def give_up_blocks(world):
         world.publish(AcceptLoss((block.name,), ()))
         minutes = ((block.start, block.end),)
         world.publish(Backfill((), (), (block.name,), minutes, timeline.archived, timeline.switched))
+
+
+async def test_a_block_that_is_given_up_while_another_is_looked_for_gets_a_new_version(tmp_path):
+    world = World(tmp_path, SETTINGS)
+    for name, minute in ("a", OLD), ("b", MIDNIGHT - 50):
+        world.send(event(name, minute))
+        world.settle()
+    first, second = sorted(world.files("block"), key=lambda block: block.start)
+    world.publish(Missing((first.name, second.name)))
+    for archive in world.files("archive"):
+        world.publish(Missing((archive.name,)))
+        world.publish(AcceptLoss((archive.name,), ()))
+    before = world.timeline.position
+
+    async def fetch(files):
+        if (names := [file.name for file in files]) == [first.name] and second.name in world.timeline.files:
+            world.publish(AcceptLoss((second.name,), ()))
+        if names:
+            raise Unfetchable("no copy", names)
+
+    async def propose(record):
+        return world.append(1, False, encode_record(record))
+
+    async def run(job, *arguments):
+        return job(world.store, *arguments)
+
+    async def spread(files):
+        return tuple(files)
+
+    backfiller = Backfiller(SimpleNamespace(number=0, timeline=world.timeline, propose=propose), fetch, run, spread)
+    for _ in range(2):
+        await backfiller.work(())
+    assert second.name not in world.timeline.absent
+    assert [(each.start, each.end) for each in world.timeline.spans if each.version > before] == [
+        (second.start, second.end)
+    ]
 
 
 def expire(world):

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import json
 import time
 
 import pytest
+from aiohttp import web
 
 from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel, encode_event
+from kestrel.times import parse_duration
 from tests.client.fake_gateway import FakeGateway, event
 from tests.cluster import wait_until
 
@@ -43,7 +46,7 @@ async def test_a_healthy_advertisers_retry_passes_a_dead_partitions_backlog(tmp_
 
 
 class Holding(FakeGateway):
-    """Writes the others' events at once, and answers when it has waited for a leader, unless one is `back`."""
+    """Writes the others' events at once. It answers when it has waited for a leader, or at the request's deadline."""
 
     def __init__(self):
         super().__init__(lambda each, _: "saved" if each["advertiser"] == "up" or self.back.is_set() else "refused")
@@ -52,10 +55,66 @@ class Holding(FakeGateway):
     async def _events(self, request):
         answer = await super()._events(request)
         if b'"down"' in await request.read():
+            deadline_s = parse_duration(request.query.get("wait", "1h"), "wait") / 1000
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.back.wait(), self.wait_s)
+                await asyncio.wait_for(self.back.wait(), min(self.wait_s, deadline_s))
             self.held += 1
+            if deadline_s < self.wait_s:
+                outcomes = json.loads(answer.body)
+                return web.json_response(outcomes | {"refused": [], "unconfirmed": outcomes["refused"]}, status=503)
         return answer
+
+
+async def test_fresh_events_pass_the_first_requests_that_wait_for_a_leader():
+    async with Holding() as gateway, AsyncClient(gateway.url, "t") as client:
+        sender, gateway.wait_s = client.sender(concurrency=1), 600
+        await sender.put(event(0, "down"))
+        while not gateway.seen:
+            await asyncio.sleep(0.01)
+        await sender.put(event(1, "up"))
+        deadline = time.monotonic() + 1
+        while not (is_written := "e1" in gateway.written) and time.monotonic() < deadline:
+            await asyncio.sleep(0.01)
+        gateway.back.set()
+        await sender.flush()
+    assert is_written
+
+
+async def test_a_deadline_doesnt_go_on_doubling_a_slow_clusters_load():
+    class Slow(FakeGateway):
+        async def _events(self, request):
+            answer = await super()._events(request)
+            if request.query.get("wait") != "300ms":
+                await asyncio.sleep(0.4)
+                return answer
+            await asyncio.sleep(0.3)
+            outcomes = json.loads(answer.body)
+            return web.json_response(outcomes | {"saved": 0, "unconfirmed": [*range(outcomes["saved"])]}, status=503)
+
+    async with Slow() as gateway, AsyncClient(gateway.url, "t") as client:
+        sender = client.sender(concurrency=1)
+        for number in range(4):
+            await sender.put(event(number))
+            await sender.flush()
+    assert gateway.seen == {"e0": 2, "e1": 1, "e2": 1, "e3": 1}
+
+
+async def test_a_gateway_of_the_release_before_is_seldom_asked_for_a_deadline():
+    class Previous(FakeGateway):
+        rejected = 0
+
+        async def _events(self, request):
+            if request.query:
+                self.rejected += 1
+                return web.json_response({"detail": "unknown parameter 'wait'"}, status=400)
+            return await super()._events(request)
+
+    async with Previous() as gateway, AsyncClient(gateway.url, "t") as client:
+        sender = client.sender(concurrency=1)
+        for number in range(10):
+            await sender.put(event(number))
+            await sender.flush()
+    assert (gateway.rejected, len(gateway.written)) == (1, 10)
 
 
 @pytest.mark.parametrize("concurrency", [1, 4])

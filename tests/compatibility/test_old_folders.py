@@ -1,6 +1,7 @@
 """This version opens the data folders and backups of every earlier one. `write_folder.py` writes them."""
 
 import json
+import re
 import tarfile
 
 import pytest
@@ -9,42 +10,61 @@ from kestrel.timeline.records import Named, encode_record
 from tests.backup import story
 from tests.changes.test_gone_windows import follow
 from tests.cluster import Cluster, wait_until
-from tests.compatibility.write_folder import FOLDERS, answers
+from tests.compatibility.write_folder import FOLDERS, IMPORT_FLAGS, LOGS, SOURCE, answers, views
 from tests.known_bugs.clusters import give_up_all_files
 from tests.serving.reading import ok, save, this_minute
 
-ARCHIVES = sorted(FOLDERS.glob("*.tar.xz"))
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FOLDERS.glob("*.tar.xz"))
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+@pytest.fixture(params=RELEASES)
 def expected(request, tmp_path):
-    with tarfile.open(request.param) as archive:
+    with tarfile.open(FOLDERS / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     return json.loads((tmp_path / "expected.json").read_text()) | {
-        "release": request.param.name.removesuffix(".tar.xz")
+        "release": request.param,
+        "imported": tmp_path / SOURCE,
     }
+
+
+def check_invoice(cluster, old, span):
+    invoice = story.read(cluster, f"/v1/invoices/{old['id']}").json()
+    assert invoice.items() >= old.items()
+    story.check_books(cluster, invoice, *span)
+
+
+def check_source(cluster, file):
+    """The cluster remembers the file, and still takes its added type."""
+    (shorter := file.with_stem("cut")).write_text("".join(file.read_text().splitlines(keepends=True)[:-1]))
+    assert "shorter" in story.refusal(cluster, "import", shorter, *IMPORT_FLAGS)
+    story.run(cluster, "import", file, *IMPORT_FLAGS)
 
 
 def check(cluster, expected, source):
     span = expected["start"], expected["end"]
     story.reach(cluster, 3, "staged")
-    assert answers(cluster, *span) == expected[source]
-    invoice = ok(cluster.get(f"/v1/invoices/{expected['invoice']['id']}"))
-    assert invoice.items() >= expected["invoice"].items()
-    story.check_books(cluster, invoice, *span)
+    is_since_0_5 = "views" in expected[source]
+    assert answers(cluster, *span) | ({"views": views(cluster, *span)} if is_since_0_5 else {}) == expected[source]
+    check_invoice(cluster, expected["invoice"], span)
+    if is_since_0_5:
+        check_invoice(cluster, expected["priced_invoice"], span)
+        check_source(cluster, expected["imported"])
     assert wait_until(lambda: ok(cluster.get("/v1/epochs/3/preview")))["total"]["impressions"] > 0
     # Only the old indexes can tell that these were counted before.
     save(cluster, story.history(expected["start"]))
     assert story.counts(cluster, *span) == expected[source]["hours"]
 
 
-def test_there_is_a_folder():
-    assert ARCHIVES
+def test_every_release_has_a_folder():
+    changelog = (FOLDERS.parents[2] / "CHANGELOG.md").read_text()
+    assert sorted(re.findall(r"^## ([\d.]+)", changelog, re.MULTILINE)) == RELEASES
 
 
 def test_a_data_folder_opens_with_the_same_answers(expected, tmp_path):
     with Cluster(tmp_path / "data", "--trust-clocks") as cluster:
         check(cluster, expected, "data")
+        logs = LOGS if "views" in expected["data"] else 1
+        wait_until(lambda: max(each["logs"] for each in cluster.status()["partitions"]) == logs, "the same logs")
         save(cluster, expected["tail"])
         assert story.counts(cluster, expected["start"], expected["end"]) == expected["data"]["hours"]
 
@@ -55,6 +75,7 @@ def test_a_backup_restores_with_the_same_answers(expected, tmp_path, start_clust
     check(cluster, expected, "backup")
 
 
+@pytest.mark.parametrize("expected", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"], indirect=True)
 def test_the_feed_sends_a_loss_for_advertisers_that_only_old_blocks_name(expected, tmp_path, start_cluster):
     cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
     story.run(cluster, "restore", tmp_path / "backup", "--keep-tokens")

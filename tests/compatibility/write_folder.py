@@ -7,6 +7,7 @@ Run it once for each release. Never rewrite the folder of a version that has bee
 
 import io
 import json
+import shutil
 import tarfile
 import tempfile
 from pathlib import Path
@@ -21,6 +22,11 @@ from tests.serving.reading import MINUTE, ok, save, this_minute
 
 FOLDERS = Path(__file__).parent / "folders"
 MOST_BYTES = 300_000
+LOGS = 2
+"""The stripes of the partition that holds the advertisers."""
+MEASURES = {"sums": {"conversion": "revenue"}, "views": {"geo": ["campaign", "country"]}}
+RATES = {"currency": "EUR", "cpc": "0.25", "prices": {"conversion": {"each": "5", "of_sum": "0.1"}}}
+SOURCE, IMPORT_FLAGS = "source.ndjson", ("--make-ids", "--source", "partner")
 _LEFT_OUT = {"logs", "cluster.json", "lock", "ballast", "meta.sqlite-shm"}
 """They name this machine's paths, or are made again at start."""
 
@@ -39,38 +45,80 @@ def answers(cluster, start, end):
     }
 
 
-def fill(cluster, backup):
+def views(cluster, start, end):
+    queries = {name: {"advertiser": name, "from": start, "to": end, "step": "hour"} for name in story.ADVERTISERS}
+    found = {name: story.read(cluster, "/v1/counts", query | {"view": "geo"}) for name, query in queries.items()}
+    return {
+        name: {each["start"]: [each["rows"], each["other"]] for each in reply.json()["windows"] if each["rows"]}
+        for name, reply in found.items()
+    }
+
+
+def priced(prefix, **fields):
+    """Events of every type and advertiser, with the fields of `MEASURES`."""
+    types, countries = ("impression", "click", "conversion"), ("DE", "FR", "JP", "US", None)
+    return [
+        event(f"{prefix}{n}", f"a{n % 4}", type=types[n % 3], revenue=n / 8, country=countries[n % 5], **fields)
+        for n in range(24)
+    ]
+
+
+def large(prefix, count):
+    """Their unknown fields get frames of their own in the log. Some hundreds get a row group in the log's order."""
+    return [event(f"{prefix}{n}", "a1", page=f"{prefix}/{n:04}/" * 500) for n in range(count)]
+
+
+def fill(cluster, root):
     start = story.days_ago(5)
     invoice = story.fill(cluster, start)
-    assert cluster.post("/v1/epochs", {"rules": RULES, "replay_from": start, "note": "a click farm"}).status == 202
+    assert cluster.cli("cluster", "set", "--add-type", "conversion").returncode == 0
+    assert cluster.cli("cluster", "spread", "a1", "--over", str(LOGS)).returncode == 0
+    rows = [{key: value for key, value in each.items() if key != "id"} for each in priced("", time=start)]
+    (root / SOURCE).write_text("".join(json.dumps(row) + "\n" for row in rows))
+    story.run(cluster, "import", root / SOURCE, *IMPORT_FLAGS)
+    order = {"rules": RULES, "replay_from": start, "note": "a click farm"} | MEASURES
+    assert cluster.post("/v1/epochs", order).status == 202
     save(cluster, [event(f"live{n}", f"a{n % 4}", ip="203.0.113.9", placement={"slot": n}) for n in range(8)])
     story.reach(cluster, 2, "active")
+    ok(cluster.request("PUT", "/v1/advertisers/a1/rates", RATES))
+    period = {"advertiser": "a1", "from": start, "to": start + DAY}
+    priced_invoice = wait_until(lambda: ok(cluster.post("/v1/invoices", period)))
     save(cluster, story.history(start, "late", 20))
+    save(cluster, priced("closed") + large("closed-large", 1000))
+    minute = {"advertiser": "a1", "from": this_minute(), "to": this_minute() + MINUTE}
+    wait_until(lambda: ok(cluster.get("/v1/counts", minute))["windows"][0]["kind"] == "exact", "a closing", 120)
     order = {"rules": {}, "replay_from": start, "activate": False, "note": "undone"}
     assert cluster.post("/v1/epochs", order).status == 202
     story.reach(cluster, 3, "staged")
-    story.run(cluster, "backup", backup)
+    story.run(cluster, "backup", root / "backup")
     end = this_minute() + 2 * MINUTE
-    backed_up = answers(cluster, start, end)
+    backed_up = answers(cluster, start, end) | {"views": views(cluster, start, end)}
     tail = [event(f"tail{n}", f"a{n % 4}", publisher="bad" if n % 3 else "good") for n in range(12)]
+    tail += priced("open") + large("open-large", 40)
+    save(cluster, story.history(start)[:1])  # That waits for a step, so the next is half a minute away.
     assert cluster.send(tail).status == 200
-    expected = {"start": start, "end": end, "invoice": invoice, "tail": tail, "backup": backed_up}
-    return expected | {"data": wait_until(lambda: answers(cluster, start, end))}
+    counted = {"hours": story.counts(cluster, start, end), "views": views(cluster, start, end)}
+    cluster.kill(0, 1, 2)
+    shutil.copytree(cluster.dir, root / "data", ignore=shutil.ignore_patterns(*_LEFT_OUT))
+    # Reading the raw log of a spread partition archives its events, so that comes after the copy.
+    cluster.restart(0, 1, 2)
+    data = wait_until(lambda: answers(cluster, start, end)) | counted
+    invoices = {"invoice": invoice, "priced_invoice": priced_invoice}
+    return {"start": start, "end": end, "tail": tail, "backup": backed_up, "data": data} | invoices
 
 
-def has_log_tail(node_dir):
-    for _, slots, _ in recover(node_dir / "log").logs.values():
+def logs_with_events(node_dir):
+    found = set()
+    for number, (_, slots, _) in recover(node_dir / "log").logs.items():
         for slot in slots:
             data = memoryview((node_dir / "log" / slot.segment.name).read_bytes())[slot.offset :]
             if unpack(data, slot.segment.salt, slot.offset).kind == Kind.EVENTS:
-                return True
-    return False
+                found.add(number)
+    return found
 
 
 def pack(root):
     def anonymous(member):
-        if Path(member.name).name in _LEFT_OUT:
-            return None
         return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
     packed = io.BytesIO()
@@ -79,7 +127,7 @@ def pack(root):
             archive.add(path, path.name, filter=anonymous)
     with tarfile.open(fileobj=io.BytesIO(packed.getvalue())) as archive:
         for member in filter(tarfile.TarInfo.isfile, archive):
-            assert bytes(root) not in archive.extractfile(member).read(), f"{member.name} holds a path"
+            assert bytes(root.parent) not in archive.extractfile(member).read(), f"{member.name} holds a path"
     assert len(packed.getvalue()) < MOST_BYTES
     return packed.getvalue()
 
@@ -87,11 +135,11 @@ def pack(root):
 def main():
     target = FOLDERS / f"{levels.RELEASE}.tar.xz"
     with tempfile.TemporaryDirectory() as folder:
-        root = Path(folder)
-        with Cluster(root / "data", *story.FLAGS, "--retention", "36500d") as cluster:
-            expected = fill(cluster, root / "backup")
-            cluster.kill(0, 1, 2)
-        assert has_log_tail(root / "data/n0"), "a minute closed just before the stop; run this again"
+        (root := Path(folder, "packed")).mkdir()
+        with Cluster(Path(folder, "running"), *story.FLAGS, "--retention", "36500d") as cluster:
+            expected = fill(cluster, root)
+        logs = logs_with_events(root / "data/n0")
+        assert len(logs) == 1 + LOGS, f"only the logs {logs} hold events; if a minute has just closed, run this again"
         (root / "expected.json").write_text(json.dumps(expected))
         FOLDERS.mkdir(exist_ok=True)
         target.write_bytes(pack(root))

@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 
 from kestrel.control.placement import Condition, next_plans, stripe_plans
-from kestrel.control.spreading import FALL_AFTER_S, Demand
+from kestrel.log.route import Plan
 from kestrel.timeline.stripes import stripe_number
 from tests.control.test_placement import carried_out, changed, cluster, placed
 
@@ -63,21 +63,63 @@ def test_one_machine_takes_a_lost_ones_place_in_its_trio():
     assert lost not in trio
 
 
+def test_homes_keep_leaders_of_their_own_although_their_stripes_take_the_events():
+    hosts = cluster(18, 2)
+    standings = [each._replace(striped_per_s=3 * LOAD) for each in placed(hosts, [0.0] * 6)]
+    for home in range(6):
+        numbers = [stripe_number(home, serial) for serial in (1, 2, 3)]
+        plans = stripe_plans(hosts, standings, numbers, 0.0)
+        standings += [carried_out(plan, LOAD)._replace(group=numbers[0]) for plan in plans]
+    homes = {each.plan.nodes[0] for each in settle(hosts, standings)[:6]}
+    assert len(homes) == 6 and not homes & leaders(settle(hosts, standings)).keys()
+
+
+@pytest.mark.parametrize(("handicap", "stays"), [(1.25, True), (2.0, False)])
+def test_a_busy_stripe_changes_its_leader_only_for_a_much_faster_machine(handicap, stays):
+    standings = spread(hosts := cluster(12, 2), 4)
+    leader = standings[-1].plan.nodes[0]
+    hosts = [each._replace(handicap=handicap) if leader.startswith(f"{each.machine}-") else each for each in hosts]
+    assert (leader in leaders(settle(hosts, standings))) == stays
+
+
+def test_no_node_both_leads_and_follows_while_others_are_free():
+    standings = spread(cluster(24, 2), 12, homes=(0,) * 6)
+    led = {each.plan.nodes[0] for each in standings}
+    assert not led & {name for each in standings if each.group for name in each.plan.nodes[1:]}
+
+
+def test_new_stripes_are_led_from_the_faster_machines():
+    hosts = [each._replace(handicap=1.5) if int(each.machine[1:]) % 2 else each for each in cluster(24, 2)]
+    assert not leaders(spread(hosts, 8)).keys() & {each.name for each in hosts if each.handicap > 1}
+
+
+def test_a_busy_log_does_not_return_to_a_slow_machine_although_its_new_leader_has_another():
+    hosts = [each._replace(handicap=1.2) if each.machine == "m1" else each for each in cluster(9)]
+    plans = Plan(0, ("m0-0", "m1-0", "m2-0")), Plan(1, ("m0-0", "m1-0", "m3-0"))
+    standings = settle(hosts, [carried_out(plan, 2 * LOAD) for plan in plans])
+    led = {each.plan.nodes[0] for each in standings}
+    assert len(led) == 2 and "m1-0" not in led
+
+
+@pytest.mark.parametrize(("free_bytes", "count"), [(30e9, 2), (4e12, 1)])
+def test_stripes_share_a_trio_only_if_its_disks_last_a_day(free_bytes, count):
+    hosts = [each._replace(free_bytes=free_bytes) for each in cluster(24, 2)]
+    standings = settle(hosts, spread(hosts, 2))
+    assert len(trios(standings)) == count and are_disjoint(standings)
+
+
+def test_busy_stripes_neither_open_on_the_fullest_disks_nor_move_there():
+    hosts = [each._replace(free_bytes=5e9 if int(each.machine[1:]) > 8 else 100e9) for each in cluster(12, 2)]
+    for standings in spread(hosts, 8), settle(hosts, spread(hosts[:6], 8)):
+        used = frozenset().union(*trios(standings))
+        assert len(used) > 3 and not used & {"m9", "m10", "m11"}
+
+
+def test_retiring_stripes_are_not_moved_for_balance():
+    retiring = [each._replace(group=None) for each in spread(cluster(3), 6, homes=())]
+    assert len(retiring) == 6 and next_plans(cluster(12), retiring) == []
+
+
 def test_crowded_stripes_move_to_new_machines():
     standings = settle(cluster(12), spread(cluster(3), 12))
     assert len(leaders(standings)) >= 9 and max(leaders(standings).values()) <= 2
-
-
-def test_logs_are_added_within_seconds_and_removed_only_after_a_long_quiet():
-    demand, logs, changes = Demand(300_000), 1, []
-    rates = [290_000] * 60 + [900_000] + [290_000] * 59 + [900_000] * 60 + [500_000] * 3600 + [100_000] * 3600
-    for now, rate in enumerate(rates):
-        if logs != (logs := demand.logs(logs, rate, 24, now)):
-            changes.append((now, logs))
-    assert changes == [(122, 6), (3780 + FALL_AFTER_S, 1)]
-
-
-def test_a_partition_gets_no_more_logs_than_there_are_nodes_and_loses_none_with_a_node():
-    demand = Demand(300_000)
-    assert [demand.logs(1, 5e6, 6, now) for now in range(3)][-1] == 6
-    assert {demand.logs(6, 5e6, 4, now) for now in range(3, 4000)} == {6}

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel.control import speed
-from kestrel.control.speed import MOST_HANDICAP, SAMPLES, Speedometer, handicaps
+from kestrel.control.speed import FIRST_SAMPLES, MOST_HANDICAP, Speedometer, handicaps
 from tests.control.test_placement import changed, cluster, placed, ranks, settle
 
 
@@ -35,15 +35,29 @@ def test_waits_for_a_core_or_the_host_count_and_the_nodes_own_work_does_not(monk
         monkeypatch.setattr(speed.resources, "waited_s", lambda: waits_for_each_s * clock[0])
         monkeypatch.setattr(speed.psutil, "cpu_times", cpu_times)
         meter = Speedometer()
-        for _ in range(SAMPLES):
+        for _ in range(FIRST_SAMPLES):
             assert meter.work_us == 0
             clock[0] += own_work_s
             meter.sample()
+            meter.sample_steal()
         return meter.work_us
 
     assert (measure(0.01, 0), measure(1.9, 0), measure(0.5, 2)) == (500, 500, 1500)
-    assert (measure(1.9, 0, 1), measure(0.9, 2, 1)) == (1000, 3000)
+    assert (measure(1.9, 0, 1), measure(0.9, 2, 1)) == (2000, 6000)
     assert measure(0.01, 0, 1) < 520, "an idle machine's figures are too coarse to count"
+
+
+def test_a_host_that_withholds_time_is_noticed_in_two_samples_and_remembered_for_minutes(monkeypatch):
+    stretches = [1.0] * 20 + [2.0, 1.0] + [2.0] * 2 + [1.0] * 1200
+    monkeypatch.setattr(speed, "_time_probe", lambda: 0.0001)
+    monkeypatch.setattr(speed.resources, "waited_s", float)
+    meter, seen = Speedometer(), []
+    monkeypatch.setattr(speed.Steal, "stretch", lambda _: stretches[len(seen)])
+    for _ in stretches:
+        meter.sample()
+        meter.sample_steal()
+        seen.append(meter.work_us)
+    assert seen[19:24] == [100, 100, 100, 100, 400] and seen[23 + 120] == 225 and seen[-1] == 100
 
 
 def test_the_probe_does_not_depend_on_the_heap():

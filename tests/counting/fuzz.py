@@ -5,6 +5,7 @@ A failure prints its seed; add that to `test_fuzz.py`.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -21,6 +22,7 @@ from uuid import UUID
 import numpy as np
 import pyarrow as pa
 
+from kestrel import levels
 from kestrel.archive.schema import PACKED
 from kestrel.archive.tally import count_batches
 from kestrel.counting.columns import TEXT_FIELDS, Columns, select_rows
@@ -161,6 +163,18 @@ def fuzz_decoding(random: Random) -> None:
         assert not router.drain()
 
 
+def fuzz_large_extras(random: Random) -> None:
+    pages = [random.randbytes(random.choice([0, 50, 2500])).hex() for _ in range(random.randint(1, 8))]
+    events = [random_event(random, NOW, 20) | ({"page": page} if page else {}) for page in pages]
+    router = Router(1, level=lambda: levels.NEWEST)
+    router.add(exactly(json.dumps(events).encode()), array=True)
+    rows = b"".join(chunk.rows for chunk in router.drain(random.choice([6000, 1 << 20])))
+    assert Columns.from_rows(exactly(rows)).to_arrow() == Columns.from_rows(rows_of(events)).to_arrow()
+    at = random.choice([40, len(rows)])
+    with contextlib.suppress(Damaged):
+        Columns.from_rows(exactly(mutate(random, rows[:at]) + rows[at:])).to_arrow().validate()
+
+
 def decode(router: Router, body: bytes, array: bool):
     try:
         outcome = router.add(exactly(body), array)
@@ -247,6 +261,7 @@ def run(seed: int) -> None:
         fuzz_rows,
         fuzz_columns_and_rules,
         fuzz_packing,
+        fuzz_large_extras,
     ):
         target(Random(seed))
 
@@ -278,9 +293,9 @@ def run_sanitized(seconds: float, first_seed: int) -> int:
         }
         tests = ["pytest", "-qs", "tests/counting", "tests/slowpath/test_formats.py", "--ignore-glob", "*_cluster.py"]
         fuzzing = ["tests.counting.fuzz", "--as-built", f"--seconds={seconds}", f"--seed={first_seed}"]
-        return int(
-            any(subprocess.call([sys.executable, "-m", *job], cwd=ROOT, env=environment) for job in (tests, fuzzing))
-        )
+        may_run_out = environment | {"ASAN_OPTIONS": "detect_leaks=0:allocator_may_return_null=1"}
+        jobs = (tests, may_run_out), (fuzzing, environment)
+        return int(any(subprocess.call([sys.executable, "-m", *job], cwd=ROOT, env=env) for job, env in jobs))
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.counting.decode import partition_of
 from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, id_keys
-from kestrel.counting.ids import Ids, Run, zeros
+from kestrel.counting.ids import Ids, Run, _Table, zeros
 from kestrel.settings import END_OF_TIME, Settings
 from tests.counting.traffic import MINUTE, columns_of, event
 
@@ -40,6 +40,18 @@ def test_ids_are_found_and_sealed_once_while_they_move_to_a_larger_table():
         assert ids.seal(0, 1).ids == ids.remembered == end
         flags = deepcopy(ids).flags(keys[old], minute[old], None)
         assert flags.tolist() == (DUPLICATE | ECHOES_LATE * late[old]).tolist()
+
+
+@pytest.mark.parametrize("batch", [2000, 30_000])
+def test_no_batch_clears_a_whole_table(monkeypatch, batch):
+    """Fresh pages are dear, and a leader that is silent for half a second is replaced. Overload makes batches large."""
+    random, ids, begin, cleared = np.random.default_rng(7), Ids(Settings()), _Table.begin, []
+    monkeypatch.setattr(
+        _Table, "begin", lambda self, *given: cleared.append(len(self.slots[self._cleared :])) or begin(self, *given)
+    )
+    for _ in range(1_500_000 // batch):
+        ids.mark_keys(fresh_keys(random, batch), np.full(batch, MINUTE))
+    assert ids.memory_bytes > 50 << 20 and max(cleared) <= 10 << 20
 
 
 def test_steady_generations_take_under_30_bytes_an_id():

@@ -79,11 +79,9 @@ def test_a_second_press_neither_stages_another_epoch_nor_resumes(cluster, visit)
     dialog.get_by_role("button", name="Stage the change").dblclick(delay=20)
     expect(row(page, 3)).to_contain_text("staged")
 
-    row(page, 3).get_by_role("button", name="Pause").hover()
-    for clicks in 1, 2:  # A double click whose second half is slow enough to meet the next button.
-        page.mouse.down(click_count=clicks)
-        page.mouse.up(click_count=clicks)
-        expect(row(page, 3).get_by_role("button", name="Resume")).to_be_enabled()
+    press(row(page, 3), "Pause")
+    expect(resume := row(page, 3).get_by_role("button", name="Resume")).to_be_enabled()
+    resume.dispatch_event("click", {"detail": 2})  # A double click's second half, slow enough to meet the next button.
     page.wait_for_timeout(500)
     assert [each["state"] for each in epochs(cluster)] == ["active", "staged", "paused"]
 

@@ -10,6 +10,7 @@ from itertools import count
 from pathlib import Path
 
 from kestrel import limits
+from kestrel.cluster.layouts import AskLayout, Layout
 from kestrel.cluster.leaders import AskRoute, KnownRoute, Leaders
 from kestrel.cluster.unreached import Knock
 from kestrel.counting.columns import Columns
@@ -22,6 +23,7 @@ from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.rejections import Rejections
+from kestrel.ingest.spreading import Spreading
 from kestrel.log.route import Route, Voter
 from kestrel.overload import Overload
 from kestrel.partition.submit import Archived, Outcome, Part, Result, Submit, Submitted
@@ -96,7 +98,11 @@ class Stage:
         self.server = Server(self.api, tls)
         receipts = Receipts(SECRET, self.leaders, "ours", lambda: ["backed up"])
         context = Context(self.settings, receipts.issue, Rejections(Path("/nonexistent")))
+        self.documents: dict[str, bytes] = {}
+        self.layout, spreading = Layout(), Spreading(self, self.leaders)
+        context = context._replace(logs=spreading.logs, take_refused=spreading.take_refused)
         self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock(), float)
+        spreading.serve(self.ingest)
         self.dispatcher = self.ingest.dispatcher
         self.api.query_names = {"POST /v1/events": ("lenient", "wait")}
         self.api.route_direct("POST", "/v1/events", self.ingest, Access.INGEST)
@@ -120,6 +126,9 @@ class Stage:
     def converse(self, message_type: type, handler: Callable[[Session, Submitted], None]) -> None:
         self.receive = handler
 
+    def on_change(self, observer: Callable[[], None]) -> None:
+        self.announce = observer
+
     def on_connect(self, observer: object) -> None:
         pass
 
@@ -135,6 +144,8 @@ class Stage:
         await asyncio.sleep(0.001)
         if isinstance(request, AskRoute):
             return KnownRoute(self.truth[request.partition])
+        if isinstance(request, AskLayout):
+            return self.layout
         if isinstance(request, Knock):
             return False
         assert isinstance(request, Archived)

@@ -6,7 +6,6 @@ import pytest
 
 from kestrel.http.arrivals import Arrivals, client_of
 from kestrel.http.gate import Gate
-from kestrel.ingest.window import Window
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 from tests.gateway.harness import request
 
@@ -120,49 +119,29 @@ def test_a_slow_loop_refuses_earlier_so_that_a_further_stall_makes_none_late(loo
     assert loop.refused and max(loop.refused.values()) + 0.14 < 0.6
 
 
-def review(gate, start, seconds, wait_s, is_full):
+def review(gate, start, seconds, unaccepted, accepted):
     for step in range(int(10 * seconds)):
-        gate.review(wait_s, is_full, start + step / 10)
+        gate.review(unaccepted, accepted, start + step / 10)
     return gate.is_narrow
 
 
-def test_the_gate_narrows_only_while_a_crowd_cannot_be_refused_in_time():
+def test_the_gate_narrows_only_while_accepting_stays_behind_a_large_crowd():
     gate = Gate()
-    assert not review(gate, 0, 60, 0.9, True)
-    assert not review(gate, 60, 1, 1.5, True)
-    assert review(gate, 61, 2, 1.5, True)
-    assert review(gate, 63, 10, 0.1, True)
-    assert not review(gate, 73, 2, 0.0, False)
+    assert not review(gate, 0, 30, 0, 9000) and not review(gate, 30, 30, 3000, 1000)
+    assert not review(gate, 60, 1, 3000, 2000)
+    assert review(gate, 61, 2, 3000, 2000)
+    assert review(gate, 63, 10, 200, 64)
+    assert not review(gate, 73, 2, 0, 10)
 
 
 def test_a_pause_does_not_narrow_the_gate():
     gate = Gate()
-    assert not review(gate, 0, 1, 0.0, False) and not review(gate, 100, 0.4, 99, True)
+    assert not review(gate, 0, 1, 0, 0) and not review(gate, 100, 0.4, 4000, 1000)
 
 
 def test_a_narrow_gate_tries_refusing_again():
     gate = Gate()
-    assert review(gate, 0, 2, 2, True) and not review(gate, 2, 30, 0.1, True)
-
-
-def test_a_heavy_client_gets_in_only_while_there_is_room_and_is_told_early(loop):
-    loop.arrivals.has_room = lambda: len(loop.served) < 50
-    for number in range(400):
-        loop.add(number, client="heavy")
-    loop.add("light", client="light")
-    loop.run(other_work_s=0.02)
-    assert len(loop.served) == 50 and "light" in loop.served
-    assert len(loop.refused) == 351 and max(loop.refused.values()) < REFUSE_AFTER_S
-
-
-@pytest.mark.parametrize(("busy", "per_s", "room"), [(1, 10, 128), (1, 1000, 600), (0.5, 10, 32768)])
-def test_the_room_for_parsed_requests_follows_how_many_a_busy_node_answers(busy, per_s, room):
-    window = Window()
-    for step in range(100):
-        window.parsed += per_s // 10
-        window.finish(0, per_s // 10)
-        window.update(busy * step / 10, step / 10)
-    assert window.has_room_to_parse(room - 2) and not window.has_room_to_parse(room + 2)
+    assert review(gate, 0, 2, 4000, 1000) and not review(gate, 2, 30, 200, 64)
 
 
 def test_a_starved_node_lets_a_crowd_of_readers_in_slowly_and_a_light_one_at_once():

@@ -51,3 +51,23 @@ def test_a_dismissed_sender_gets_its_answer_before_the_connection_closes(earlier
         web.do(connection.dismiss)
         assert client.send(request("POST", "/v1/events", ndjson(event("last")))).read().json["saved"] == 1
         assert client.is_ended()
+
+
+def test_among_many_gateways_one_that_is_far_busier_sheds_quickly_and_one_a_little_busier_hardly():
+    def moved(own: float) -> int:
+        shedding = Shedding(has_tls=True)
+        return [shedding.review(500, own, [0.6] * 5, gateways=48) for _ in range(LASTING_ROUNDS)][-1]
+
+    assert 0 == moved(0.69) < moved(0.7) < 0.7 * MOST_UNDER_TLS and moved(1.0) > 5 * MOST_UNDER_TLS
+
+
+def test_a_full_leader_among_many_gateways_sends_even_its_last_senders_away_although_more_keep_coming():
+    shedding = Shedding(has_tls=True)
+    rounds = [shedding.review(7, 0.9, [0.4, 0.5, 0.9, 0.9, 0.9], gateways=48) for _ in range(20)]
+    assert set(rounds[LASTING_ROUNDS - 1 :]) == {7}
+
+
+def test_a_rest_ends_when_senders_arrive_from_elsewhere():
+    shedding = Shedding(has_tls=False)
+    assert [shedding.review(100, 0.9, [0.2] * 5) for _ in range(FUTILE_ROUNDS + LASTING_ROUNDS)][-1] == 0
+    assert shedding.review(400, 0.9, [0.2] * 5)

@@ -8,9 +8,11 @@ import pytest
 
 from kestrel import limits, times
 from kestrel.http import _sockets
+from kestrel.http.connection import Connection
+from kestrel.http.sockets import Poller, Socket, unread_bytes
 from kestrel.http.tokens import Kind
 from kestrel.ingest.linger import Linger
-from tests.gateway.harness import TOKENS, eventually, request
+from tests.gateway.harness import ADMIN, TOKENS, eventually, request
 from tests.gateway.stage import Stage, event, ndjson
 
 
@@ -48,6 +50,72 @@ def test_requests_are_saved_in_order_whatever_their_size(batched, stage):
     for ids in bodies:
         assert batched.send(post(*ids)).read().json["saved"] == len(ids)
     assert stage.written[0] == ["first", "second", *(name for ids in bodies for name in ids)]
+
+
+def test_a_sender_that_reconnects_needs_the_parser_only_once(batched, web, stage):
+    assert web.connect().send(post("third")).read().status == 200
+    eventually(lambda: len(stage.ingest.batch.sockets) == 2)
+
+
+@pytest.fixture
+def established(web, monkeypatch):
+    """A connection that has outlived a sweep and sent nothing, and the requests that the parser sees from now on."""
+    client, parsed, parse = web.connect(), [], Connection._parse
+    eventually(lambda: web.server.connections)
+    web.do(lambda: [each.check_time(web.server.now) for each in web.server.connections])
+    monkeypatch.setattr(web.server.accepted_heads, "clear", lambda: None)
+    other = web.connect()
+    assert [other.send(post(name)).read().status for name in ("first", "second")] == [200, 200]
+    monkeypatch.setattr(Connection, "_parse", lambda self, data: parsed.append(data) or parse(self, data))
+    return client, parsed
+
+
+def test_an_open_connection_with_a_head_that_was_just_accepted_needs_no_parser(established, stage):
+    client, parsed = established
+    assert [client.send(post(*ids)).read().json["saved"] for ids in ("a", "bc")] == [1, 2]
+    assert not parsed and stage.written[0][2:] == [*"abc"]
+    assert len({each.head.sender.connection for each in stage.ingest.batch.sockets.values()}) == 2
+
+
+def test_an_accepted_head_does_not_outlast_its_token(established, web):
+    web.server.api.revoked = lambda: {TOKENS.read(ADMIN).id}
+    assert established[0].send(post("a")).read().status == 401
+
+
+def test_an_accepted_head_with_more_input_behind_it_is_parsed(established, stage):
+    client, parsed = established
+    client.send(post("a") + post("b"))
+    assert [client.read().json["saved"] for _ in range(2)] == [1, 1] and parsed
+
+
+@pytest.mark.parametrize(("left_s", "unsent"), [(600, []), (-1, [(0, b"text")])])
+def test_a_native_write_sends_nothing_after_its_deadline(left_s, unsent):
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        assert _sockets.write_answers([Socket(ours)], [b"text"], times.uptime() + left_s) == unsent
+        assert unread_bytes(theirs) == (0 if unsent else 4)
+
+
+def test_a_strained_node_asks_for_long_turns(batched, stage, monkeypatch):
+    asked = []
+    monkeypatch.setattr(Linger, "update", lambda linger, requests, work, senders, is_dear, now: asked.append(is_dear))
+    stage.ingest.strain = lambda: 1.0
+    assert batched.send(post("third")).read().status == 200 and asked[-1]
+
+
+def test_a_socket_outlives_its_batch():
+    """A node that stops closes the batch while answers are still to be written."""
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        member, batch, other = Socket(ours), Poller(), Poller()
+        member.read_with(batch)
+        batch.close()
+        member.unsettled = True
+        member.read_with(batch)
+        member.read_with(other)
+        member.read_with(batch)
+        other.close()
+        assert not batch.sockets and not other.sockets
 
 
 def test_a_deep_pipeline_is_answered(batched):

@@ -13,8 +13,9 @@ from kestrel import limits
 from kestrel.cluster.config import TlsFiles
 from kestrel.http import connection
 from kestrel.http.api import Sender
-from kestrel.ingest import bulk
+from kestrel.ingest import admission, bulk
 from kestrel.ingest.bulk import Bulk
+from kestrel.ingest.window import Window
 from tests.gateway.harness import eventually, request
 from tests.gateway.stage import Stage, event, ndjson
 from tests.launch.certificates import make_certificates
@@ -48,6 +49,7 @@ def shut_window():
         yield
 
 
+@pytest.mark.parametrize("stage", ["plain"], indirect=True)
 @pytest.mark.parametrize("events", [300, 3000])
 def test_a_refused_body_is_skipped_and_its_connection_goes_on(stage, monkeypatch, events):
     client, parsed, accept = stage.connect(), [], connection.accept_head
@@ -63,15 +65,26 @@ def test_a_refused_body_is_skipped_and_its_connection_goes_on(stage, monkeypatch
     assert stage.written[2] == ["small0", *(f"saved{number}" for number in range(events))]
 
 
+@pytest.mark.parametrize("stage", ["tls"], indirect=True)
 @pytest.mark.parametrize("is_first", [False, True])
-def test_under_tls_a_huge_refused_body_is_not_decrypted(stage, is_first):
-    client, has_tls = stage.connect(), stage.server.relay is not None
+@pytest.mark.parametrize("events", [100, 8000])
+def test_under_tls_a_refusal_ends_the_connection_and_nothing_more_is_decrypted(stage, monkeypatch, is_first, events):
+    client, turned_away = stage.connect(), []
     assert is_first or client.send(post("first", 1)).read().status == 200
+    eventually(lambda: stage.server.connections)
+    [served], parsed = stage.server.connections, []
+    monkeypatch.setattr(stage.server, "note_turned_away", turned_away.append)
+    monkeypatch.setattr(
+        served, "on_input", lambda data: parsed.append(len(data)) or type(served).on_input(served, data)
+    )
     with shut_window():
-        answer = client.send(post("refused", 8000)).read()
-    assert (answer.status, answer.headers["connection"]) == (429, "close" if has_tls else "keep-alive")
+        answer = client.send(post("refused", events) + post("behind", 1)).read()
+    assert (answer.status, answer.headers["connection"]) == (429, "close") and "wrote none" in answer.detail
+    assert client.is_ended() and turned_away == ["127.0.0.1"] and sum(parsed) < 140_000
+    assert stage.written[2] == ["first0"] * (not is_first)
 
 
+@pytest.mark.parametrize("stage", ["plain"], indirect=True)
 def test_a_request_inside_a_refused_body_is_not_carried_out(stage):
     """The client has joined the batch, whose pass takes any read that is exactly one request."""
     client, inner = stage.connect(), post("inner", 1)
@@ -139,3 +152,32 @@ def test_a_light_senders_long_bodies_pass_a_heavy_ones_which_are_refused_within_
         queue.release(served[-1])
         queue.refuse_overdue(now)
     assert set(range(400, 420)) <= set(served) and len(refused) > 350 and max(refused.values()) < 1
+
+
+def test_light_senders_share_one_place_beyond_a_full_window():
+    queue, served = Bulk(), []
+    for number in range(203):
+        upload = SimpleNamespace(is_over=False, is_held=False, has_left=bool, waited_s=float)
+        upload.head = SimpleNamespace(sender=Sender("heavy" if number < 200 else "light", number))
+        upload.proceed = partial(served.append, number)
+        queue.add(upload, 100_000, now := number / 200)
+        queue.admit(0, 1, now)
+        queue.refuse_overdue(now)
+        if number >= 190:
+            queue.admit_light(now)
+    assert served == [0, 200]
+    queue.release(200)
+    queue.admit_light(now)
+    assert served == [0, 200, 201]
+
+
+def test_under_tls_a_sender_is_turned_away_once_refused_bodies_have_cost_too_much(stage, monkeypatch, request):
+    client = stage.connect()
+    assert {client.send(post(f"first{number}-", 1)).read().status for number in range(3)} == {200}
+    monkeypatch.setattr(Window, "room", 0)
+    monkeypatch.setattr(admission, "REFUSE_AFTER_S", -1)
+    monkeypatch.setattr(admission, "MOST_WASTE", 100_000)
+    answers = [client.send(post("refused", events)).read() for events in (40, 40, 12, 12, 40)]
+    assert {answer.status for answer in answers} == {429} and len(stage.written[2]) == 3
+    is_tls = request.node.callspec.params["stage"] == "tls"
+    assert [answer.headers.get("connection") == "close" for answer in answers] == [False] * 4 + [is_tls]

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -40,13 +41,43 @@ async def served(handshakes):
             await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize(("is_overloaded", "share"), [(False, 0.5), (True, 0.1)])
+@pytest.mark.parametrize(("is_overloaded", "share"), [(False, 0.5), (True, 0.05)])
 async def test_a_flood_gets_only_its_share_of_the_time(monkeypatch, is_overloaded, share):
     """A slice has at most three of these handshakes, and no rest follows the last."""
-    with crowd(monkeypatch, lambda _: time.sleep(0.005), ["127.0.0.1"] * 33, is_overloaded) as handshakes:
+    monkeypatch.setattr("kestrel.http.handshakes.BURST_S", 0.0)
+    with crowd(monkeypatch, lambda _: time.sleep(0.005), ["127.0.0.1"] * 18, is_overloaded) as handshakes:
         began = time.monotonic()
         await served(handshakes)
-    assert time.monotonic() - began > 0.95 * 30 * 0.005 / share
+    assert time.monotonic() - began > 0.95 * 15 * 0.005 / share
+
+
+@pytest.mark.parametrize("has_turned_away", [False, True])
+async def test_in_overload_all_may_reconnect_at_once_unless_senders_are_being_turned_away(monkeypatch, has_turned_away):
+    """Each handshake takes a whole slice of a clock that never moves by itself."""
+    clock, rests = SimpleNamespace(now=time.monotonic()), []
+    monkeypatch.setattr("kestrel.http.handshakes.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(Handshakes, "_plan", lambda _: None)
+
+    def shake_hands(_):
+        clock.now += 0.02
+
+    with crowd(monkeypatch, shake_hands, ["127.0.0.1"] * 40, True) as handshakes:
+        if has_turned_away:
+            handshakes.put_last("127.0.0.9")
+        while len(handshakes):
+            handshakes._serve()
+            rests.append(handshakes._rest_until - clock.now)
+            clock.now += rests[-1]
+    assert 0.02 / (0.02 + sum(rests) / 40) == pytest.approx(0.05 if has_turned_away else 0.5, rel=0.05)
+
+
+async def test_senders_that_were_turned_away_wait_behind_all_others(monkeypatch):
+    begun, sources = [], [f"127.0.0.{number}" for number in range(1, 11)]
+    with crowd(monkeypatch, begun.append, sources, False) as handshakes:
+        for source in sources[1:]:
+            handshakes.put_last(source)
+        await served(handshakes)
+    assert begun[0] == sources[0] and len(begun) == 10
 
 
 async def test_a_light_address_passes_a_flood_and_those_who_left_cost_no_handshake(monkeypatch):

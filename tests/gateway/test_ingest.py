@@ -9,7 +9,7 @@ from kestrel import limits
 from kestrel.http.tokens import Signer
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.window import Window
-from kestrel.partition.submit import Result
+from kestrel.partition.submit import MOVED, Result
 from tests.gateway.harness import SECRET, eventually, request
 from tests.gateway.stage import Session, Stage, event, ndjson
 
@@ -292,3 +292,10 @@ def test_lenient_never_hides_that_valid_events_went_unread(web, body, status):
 def test_a_body_of_no_stated_form_is_known_by_its_opening(web, headers):
     assert post(web, ndjson(event(1), event(2)), **headers).json["saved"] == 2
     assert post(web, b" \n" + json.dumps([event(3), event(4)]).encode(), **headers).json["saved"] == 2
+
+
+@pytest.mark.parametrize(("other_reason", "seconds"), [(MOVED, "0"), ("queue", "1")])
+def test_events_that_only_met_a_resize_may_come_again_at_once(web, stage, other_reason, seconds):
+    stage.override = lambda node, part: Result("refused", reason=other_reason if part.partition else MOVED)
+    answer = post(web, ndjson(event(0), event(1, 2)))
+    assert (answer.status, answer.headers["retry-after"]) == (429, seconds)

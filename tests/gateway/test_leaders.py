@@ -1,10 +1,13 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
+from kestrel.cluster.leaders import KnownRoute, Leaders
 from kestrel.errors import Unavailable, Unconfirmed
 from kestrel.partition.submit import Archived
 from tests.gateway.stage import Stage
+from tests.serving.test_channel import on_virtual_clock
 
 
 @pytest.mark.parametrize("tell_gateway", [True, False])
@@ -33,3 +36,24 @@ async def test_a_call_that_must_not_run_twice_is_not_repeated():
     asyncio.get_running_loop().call_later(0.01, stage.move, 2, "z")
     with pytest.raises(Unconfirmed):
         await stage.leaders.call(2, Archived(2, 1), int, 600, repeat=False)
+
+
+@pytest.mark.parametrize(("slow", "least", "most"), [("leader", 5, 11), ("follower", 30, 40)])
+def test_replicas_are_asked_less_often_while_their_leader_answers_late(monkeypatch, slow, least, most):
+    asked = []
+
+    async def call(node, *_):
+        asked.append(node)
+        await asyncio.sleep(0.4 if node == slow else 0.001)
+        return KnownRoute(None)
+
+    async def story():
+        view = SimpleNamespace(routes={0: SimpleNamespace(leader="leader", nodes=("leader", "follower"))})
+        leaders = Leaders(view, SimpleNamespace(handle=lambda *_: None, call=call))
+        for _ in range(200):
+            leaders.doubt(0)
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(1)
+
+    on_virtual_clock(story(), monkeypatch)
+    assert least <= asked.count("leader") <= most

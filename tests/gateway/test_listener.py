@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 
 from kestrel import limits
-from kestrel.http import arrivals, listener, sockets
+from kestrel.http import arrivals, listener, newcomers, preconditions, sockets
 from tests.gateway.harness import Client, eventually, request
 
 HELLO = request("GET", "/open", token=None)
@@ -30,7 +30,8 @@ def test_a_crowd_of_clients_is_accepted_in_one_iteration_of_the_loop(web, monkey
 
 @pytest.fixture
 def overdue(web, monkeypatch):
-    """Every new request has waited too long, and there is no time to serve any."""
+    """Every connection is open, its new request has waited too long, and there is no time to serve any."""
+    monkeypatch.setattr(web.server, "_must_queue", lambda _: False)
     monkeypatch.setattr(web.server.arrivals, "add", lambda take, *_: web.loop.call_soon(take, True))
 
 
@@ -59,7 +60,13 @@ def test_a_refused_client_of_http_1_0_is_let_go(web, overdue):
     assert client.read().status == 429 and client.is_ended()
 
 
-def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatch):
+@pytest.fixture
+def never_stalled(monkeypatch):
+    """A crowd is sent while the server's loop is held. If that took 2 s, its writes would rightly get 503."""
+    monkeypatch.setattr(preconditions, "STALLED_S", 600)
+
+
+def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, never_stalled, monkeypatch):
     monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
     monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
@@ -75,9 +82,10 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatc
     assert set(statuses) == {200, 429} and statuses[:100].count(429) > statuses[-100:].count(429)
 
 
-def test_new_senders_behind_a_queue_are_refused_unopened(web, monkeypatch):
-    monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
+def test_new_senders_behind_a_queue_are_refused_unopened(web, never_stalled, monkeypatch):
+    monkeypatch.setattr(newcomers, "REFUSE_AFTER_S", -1.0)
+    monkeypatch.setattr(newcomers, "_EARLIEST_S", -1.0)
+    monkeypatch.setattr(newcomers, "_SLICE_S", 0.001)
     web.do(lambda: web.clients.extend(Client(web.port).send(request("POST", "/v1/echo", b"{}")) for _ in range(400)))
     answers = [(answer.status, answer.headers["connection"]) for answer in (each.read() for each in web.clients)]
     assert {(200, "keep-alive"), (429, "close")} <= set(answers) and {status for status, _ in answers} == {200, 429}
@@ -106,6 +114,7 @@ def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
                 taken.callback(os.close, os.dup(client.fileno()))
         client.settimeout(20)
         client.connect(("127.0.0.1", web.port))
+        client.sendall(HELLO)  # The kernel would keep a silent client for seconds, in which a descriptor may come free.
         refusal = client.recv(1000)
         assert refusal.startswith(b"HTTP/1.1 429 ") and b"descriptor" in refusal
     assert web.connect().send(HELLO).read().body == b"hello"
@@ -126,18 +135,14 @@ def test_the_kernel_holds_back_a_crowd_that_cannot_be_refused_in_time(web, monke
             assert client.send(HELLO).read().body == b"hello"
         return backlog() == size
 
+    def connect():
+        web.clients += [Client(web.port).send(HELLO) for _ in range(3)]
+        eventually(lambda: listener._unaccepted(*web.server.listener._sockets) == 3)
+
     usual = backlog()
+    web.do(connect)
     monkeypatch.setattr(listener, "_NARROW_BACKLOG", 17)
-    monkeypatch.setattr(web.server.arrivals, "wait_s", lambda: 5.0)
-    eventually(lambda: is_served_with(17))
-    monkeypatch.delattr(web.server.arrivals, "wait_s")
+    with monkeypatch.context() as crowded:
+        crowded.setattr(listener, "_unaccepted", lambda _: 5000)
+        eventually(lambda: is_served_with(17))
     eventually(lambda: is_served_with(usual))
-
-
-def test_in_overload_the_kernel_keeps_silent_connections_longer(web):
-    def deferred_s(is_overloaded):
-        web.server.is_overloaded = lambda: is_overloaded
-        web.server.listener._accept(listening := web.server.listener._sockets[0])
-        return listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT)
-
-    assert web.do(lambda: [deferred_s(each) for each in (False, True, False)]) == [1, 3, 1]

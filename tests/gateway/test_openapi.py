@@ -53,6 +53,7 @@ def test_real_answers_have_the_described_shapes(start_cluster):
     wait_until(lambda: call("GET /v1/epochs/{epoch}", epoch=epoch)["state"] == "staged")
     assert call("GET /v1/epochs/{epoch}/preview", epoch=epoch)["advertisers"]
     call("POST /v1/epochs/{epoch}/activate", epoch=epoch)
+    call("GET /v1/views", query={"advertiser": "a1"})
     for path in "epochs", "epoch-notes", "files", "advertisers", "status", "token":
         call(f"GET /v1/{path}")
 

@@ -10,7 +10,7 @@ from kestrel.overload import REFUSE_AFTER_S, Level
 
 def arrival(connection, waited_s, body, origin="address"):
     sender = type("Sender", (tuple,), {"connection": connection})((origin, connection))
-    return SimpleNamespace(head=SimpleNamespace(sender=sender), waited_s=lambda: waited_s), body
+    return SimpleNamespace(head=SimpleNamespace(sender=sender), turn_away=bool, waited_s=lambda: waited_s), body
 
 
 def refusals(arrivals, level):

@@ -17,6 +17,7 @@ from kestrel.cluster.config import TlsFiles
 from kestrel.http import frames, handover, server
 from kestrel.http.handover import Handover
 from kestrel.http.messages import Response
+from kestrel.http.outbox import Outbox
 from kestrel.http.shared import Mover
 from kestrel.http.tls import Session
 from kestrel.net.certificates import Certificates
@@ -37,7 +38,12 @@ class Pair:
 
     async def link(self):
         node, serving, (near, far) = self.node.server, self.serving.server, handover.pair()
+        channel, self.channel = handover.pair()
         with (
+            channel,
+            self.channel,
+            node.relay.reading(channel),
+            contextlib.closing(Outbox(self.channel)) as serving.outbox,
             contextlib.closing(Handover(near, node.adopt)) as out,
             contextlib.closing(Handover(far, serving.adopt)) as back,
         ):
@@ -170,6 +176,70 @@ def test_a_client_that_is_slow_itself_still_gets_its_messages(pair, monkeypatch)
     assert len(client.read_chunk()) == 7 << 20 and client.read_chunk() == b"next"
 
 
+def open_feeds(pair, count):
+    clients = []
+    for _ in range(count):
+        clients.append(client := pair.connect().send(request("GET", "/v1/feed?advertiser=a")))
+        assert client.read_head().status == 200 and client.read_chunk() == b"first"
+    return clients, pair.serving.feeds
+
+
+def test_small_messages_of_streams_share_one_channel(pair):
+    clients, feeds = open_feeds(pair, 3)
+    before = {each: each.relayed_bytes for each in pair.serving.server.connections}
+    pair.web.do(lambda: [feed.send(b"%d" % number) for number, feed in enumerate(feeds)])
+    assert [client.read_chunk() for client in clients] == [b"0", b"1", b"2"]
+    assert all(each.relayed_bytes == count for each, count in before.items())
+
+
+@pytest.mark.parametrize("channel_bytes", [1 << 20, 70_000])
+def test_messages_keep_their_order_whichever_way_they_take(pair, monkeypatch, channel_bytes):
+    monkeypatch.setattr(limits, "TRANSIT_S", 600)
+    pair.channel.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, channel_bytes)
+    (clients, feeds), draw = open_feeds(pair, 12), random.Random(1)
+    sent = {feed: [] for feed in feeds}
+
+    def write():
+        for feed in draw.choices(feeds, k=draw.choice([1, 20])):
+            sent[feed].append(message := draw.randbytes(draw.choice([1, 100, 30_000, 30_000, 50_000])))
+            feed.send(message)
+
+    for _ in range(60):
+        pair.web.do(write)
+    pair.web.do(lambda: [(feed.send(b"last"), feed.close()) for feed in feeds])
+    for client, messages in zip(clients, sent.values(), strict=True):
+        assert list(iter(client.read_chunk, b"")) == [*messages, b"last"]
+
+
+def test_a_stream_whose_client_does_not_read_becomes_congested_and_loses_nothing(pair, monkeypatch):
+    monkeypatch.setattr(limits, "TRANSIT_S", 600)
+    ([client], [feed]), count = open_feeds(pair, 1), 0
+    while not feed.congested:
+        pair.web.do(partial(feed.send, b"%30000d" % count))
+        count += 1
+        assert count < 2000
+    assert [int(client.read_chunk()) for _ in range(count)] == [*range(count)]
+
+
+def test_frames_of_the_shared_channel_return_to_their_places():
+    draw = random.Random(1)
+    for _ in range(300):
+        own, shared, whole = b"", [], b""
+        for frame in (draw.randbytes(draw.randint(1, 9)) for _ in range(12)):
+            whole += frame
+            if draw.random() < 0.5:
+                own += frame
+            else:
+                shared.append((len(own), frame))
+        merger, merged, at = frames.Merger(), b"", 0
+        while shared or at < len(own):
+            end = min(len(own), at + draw.randint(0, 12))
+            while shared and (shared[0][0] < end or draw.random() < 0.5):
+                merged += merger.shared(*shared.pop(0))
+            merged, at = merged + merger.own(own[at:end]), end
+        assert merged == whole
+
+
 def test_frames_may_be_cut_anywhere():
     draw = random.Random(1)
     for _ in range(300):
@@ -258,3 +328,43 @@ def test_output_that_finds_the_socket_full_is_encrypted_only_once(pair):
 
     served.raw, body = OftenFull(), os.urandom(1 << 20)
     assert client.call("POST", "/v1/echo", body).body == body
+
+
+def test_sessions_that_share_buffers_never_get_each_others_records(tmp_path):
+    """Records are cut anywhere, and some sessions fail or end with input left over."""
+    files, draw = TlsFiles(**make_certificates(tmp_path)), random.Random(1)
+    context, trust = files.server_context(), ssl.create_default_context(cafile=files.ca)
+
+    def converse(raw):
+        up, down, session, body = ssl.MemoryBIO(), ssl.MemoryBIO(), Session(context, raw), draw.randbytes(40_000)
+        client = trust.wrap_bio(down, up, server_hostname="127.0.0.1")
+        with contextlib.suppress(ssl.SSLWantReadError):
+            client.do_handshake()
+        down.write(session.shake_hands(up.read())[0])
+        yield
+        client.do_handshake(), client.write(body[:100])
+        down.write(session.shake_hands(up.read())[0])
+        yield
+        received = session.decrypt(b"")
+        client.write(body[100:])
+        while up.pending:
+            received += session.decrypt_briefly(up.read(draw.randint(1, 20_000)))
+            yield
+        down.write(session.encrypt(body[:100]))
+        assert received == body and client.read() == body[:100]
+        if draw.random() < 0.5:
+            with pytest.raises(ssl.SSLError):
+                session.decrypt(b"\x17\x03\x03\x00\x20" + bytes(500))
+        else:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                client.unwrap()
+            assert session.decrypt(up.read() + bytes(500)) == b""
+        yield
+        session.end()
+
+    near, far = socket.socketpair()
+    with near, far:
+        talks = [converse(near) for _ in range(20)]
+        while talks:
+            if next(talk := draw.choice(talks), "over"):
+                talks.remove(talk)

@@ -1,5 +1,6 @@
 """When a gateway takes its turns, how much it keeps in flight, and whom a leader waits for."""
 
+from collections import deque
 from itertools import cycle, islice
 from types import SimpleNamespace
 
@@ -32,6 +33,25 @@ def test_a_gateway_lingers_unless_it_is_quiet_or_would_hold_a_sender_back(reques
     for turn in range(300):
         linger.update(list(islice(requests, requests_per_s // 20)), requests_per_s * 500, 500, is_dear, turn / 20)
     assert linger.period_s == period_s
+
+
+@pytest.mark.parametrize(("requests_per_s", "unanswered"), [(6000, 0), (2000, 450)], ids=["catching up", "held back"])
+def test_a_gateway_that_is_behind_takes_a_turn_in_each_tick(requests_per_s, unanswered):
+    linger = Linger()
+    for turn in range(300):
+        linger.note_unanswered(unanswered, 500, turn / 20)
+        linger.update([None] * (requests_per_s // 20), requests_per_s * 5000, 500, True, turn / 20)
+    assert linger.period_s == TICK_S
+
+
+def test_the_window_grows_on_shared_cores_although_each_answer_takes_longer_than_its_target():
+    window, sent = Window(), deque([0] * 4)
+    for turn in range(100):
+        window.finish(sent.popleft())
+        window.update(turn / 20, turn / 20, waited_s=0.3 * turn / 20)
+        sent.append(work := max(0, int(window.room)))
+        window.inflight += work
+    assert min(sent) == MOST_IN_A_TURN
 
 
 def test_gateways_whose_clocks_differ_take_their_turns_together():

@@ -18,10 +18,10 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-import psutil
 import uvloop
 
 from tests.cluster import event
+from tests.cores import confine
 from tests.gateway.harness import request
 
 NO_ANSWER = 0
@@ -37,10 +37,10 @@ class Outcome(NamedTuple):
 class Gateways:
     """Raw requests to a cluster's gateways in turn. `ca` is the file of the authority, under TLS."""
 
-    def __init__(self, ports, ca=None):
+    def __init__(self, ports, ca=None, source=None):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        self.ports, self.ca = ports, ca
+        self.ports, self.ca, self._source = ports, ca, source and (source, 0)
         self._turns, self._tls = itertools.cycle(ports), ca and ssl.create_default_context(cafile=ca)
 
     async def ask(self, data, timeout, hold=0.0):
@@ -48,7 +48,9 @@ class Gateways:
         began, writer = time.monotonic(), None
         try:
             async with asyncio.timeout(timeout):
-                reader, writer = await asyncio.open_connection("127.0.0.1", next(self._turns), ssl=self._tls)
+                reader, writer = await asyncio.open_connection(
+                    "127.0.0.1", next(self._turns), ssl=self._tls, local_addr=self._source
+                )
                 writer.write(data.replace(_UNIQUE, secrets.token_hex(6).encode()))
                 outcome = Outcome(int((await reader.readexactly(12))[-3:]), time.monotonic() - began)
             await asyncio.sleep(hold if outcome.status == 200 else 0)
@@ -75,11 +77,8 @@ class Gateways:
 def on_one_core(cluster, ca=None, rivals=()):
     """Confines the nodes, and any other processes that are to compete with them. Returns the gateways."""
     cores = sorted(os.sched_getaffinity(0))
-    for root in map(psutil.Process, [*(node["pid"] for node in cluster.nodes), *(each.pid for each in rivals)]):
-        for process in root, *root.children(recursive=True):
-            with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-                for thread in process.threads():
-                    os.sched_setaffinity(thread.id, {cores[cluster.up.pid % len(cores)]})
+    for pid in *(node["pid"] for node in cluster.nodes), *(each.pid for each in rivals):
+        confine(pid, {cores[cluster.up.pid % len(cores)]})
     return Gateways([cluster.port + 10 * node for node in range(len(cluster.nodes))], ca)
 
 

@@ -4,8 +4,7 @@ from tests.known_bugs.documents import says
 from tests.known_bugs.expecting import known_bug, require
 
 CAVEATS = [
-    "can slow senders",
-    "A 429 can take over a second",
+    "can still delay senders and refusals",
     "some wait for over 10 s",
     "A plugin's definition that hangs stalls",
     "has witnessed look sound",

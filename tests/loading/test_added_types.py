@@ -31,6 +31,19 @@ def test_a_dry_run_is_told_the_types_and_a_price_keeps_its_digits(read, tmp_path
     assert (sent["type"], sent["revenue"]) == ("conversion", str(price))
 
 
+def test_text_that_is_stored_as_bytes_can_be_summed_and_viewed(read, tmp_path):
+    table = pa.Table.from_pylist([event("e", price=b"1.5", city="Köln".encode(), hash=b"\xff", flags=b"\1")])
+    pq.write_table(table.append_column("country", pa.array([b"DE\0"], pa.binary(3))), path := tmp_path / "events")
+    (sent,) = read(path).events
+    assert [sent[name] for name in ("price", "city", "country", "hash", "flags")] == [
+        "1.5",
+        "Köln",
+        "DE",
+        "/w==",
+        "AQ==",
+    ]
+
+
 def test_a_source_takes_its_rejected_rows_once_their_type_is_added(start_cluster, tmp_path, monkeypatch, capsys):
     load = Importer(cluster := start_cluster("--partitions", "1"), tmp_path, monkeypatch, capsys)
     rows = [row.replace("click", kind) for row, kind in zip(load.rows, ["conversion", "click", "clack"], strict=False)]

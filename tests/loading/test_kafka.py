@@ -225,7 +225,8 @@ async def test_the_markers_after_a_transaction_are_committed_and_so_are_no_lag(b
 
 async def test_what_piles_up_goes_in_one_request_and_in_the_order_of_its_offsets(brokers, tmp_path):
     async with contextlib.AsyncExitStack() as stack:
-        gateway = await stack.enter_async_context(FakeGateway(lambda *_: "refused"))
+        gateway = await stack.enter_async_context(FakeGateway())
+        gateway.problems = [503] * 1000
         client = await stack.enter_async_context(AsyncClient(gateway.url, "token"))
         brokers.produce([event("0")], partition=0)
         topic, stop = await member_of(brokers, stack), asyncio.Event()
@@ -238,7 +239,7 @@ async def test_what_piles_up_goes_in_one_request_and_in_the_order_of_its_offsets
                 brokers.produce([event(str(number))], partition=0)
                 while sum(len(piece.sources) for pile in relaying._piles.values() for piece in pile) < number:
                     await asyncio.sleep(0.01)
-            gateway.verdict = lambda *_: "saved"
+            gateway.problems.clear()
             while relaying.totals.saved < 12:
                 await asyncio.sleep(0.01)
         stop.set()

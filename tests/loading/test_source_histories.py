@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.client.haste import Haste
 from kestrel.client.transport import Reply
 from kestrel.errors import Conflict, Invalid, KestrelError
 from kestrel.loading import claiming, loader, parquet
@@ -140,7 +141,7 @@ class World:
             return Reply("gateway", 200, msgspec.json.encode(answer), 0)
 
         write(path, rows)
-        client = SimpleNamespace(transport=SimpleNamespace(call=call, exchange=call))
+        client = SimpleNamespace(transport=SimpleNamespace(call=call, exchange=call, haste=Haste()))
         with closing(Rejects(self.folder / "rejects")) as rejects, TemporaryFile() as file:
             source, run = (
                 Source(str(path), Layout(), Mapping(make_ids=True)),

@@ -117,3 +117,13 @@ def test_an_emptied_disk_does_not_pass_for_a_sound_one_after_a_second_restart():
     log = Log([])
     log.term = 0
     assert [replica("b", run, log).fence().intact for run in ("b2", "b3")] == [False, False]
+
+
+def test_a_term_that_opens_while_all_logs_are_set_aside_loses_nothing():
+    opened = Route(0, (Voter("b", "b1", 2), Voter("c", "c1", 2), Voter("a")), term=3, leader="b", start=3, change=2)
+    logs = {name: Log(ENTRIES[: 3 if name == "a" else 2]) for name in "abc"}
+    for log in logs.values():
+        log.set_aside(1)
+    swaps = talk({name: replica(name, f"{name}2", log, opened) for name, log in logs.items()}, 5)
+    assert {route.start for route in swaps} == {3}
+    assert all(log.entries == ENTRIES[:2] for log in logs.values())

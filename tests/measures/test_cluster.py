@@ -128,6 +128,10 @@ def test_counts_and_streams(user: User) -> None:
     user.check("geo", user.start + 2)
     with pytest.raises(Conflict, match=f"It can be read from {format_minute(user.start + 2)} on"):
         user.check("geo")
+    with pytest.raises(Conflict, match="No minute has it, though some have geo;"):
+        user.check("gep")
+    listed = {"name": "geo", "fields": [*VIEWS["geo"]], "from": format_minute(user.start + 2), "to": None}
+    assert user.cluster.get("/v1/views", token=user.cluster.token("advertiser", "a")).json() == {"views": [listed]}
     for view in "", "geo":
         windows, rounds = {}, 0
         with closing(user.client.reader("a").stream((user.start + 2) * 60_000, view=view or None)) as stream:
@@ -208,8 +212,15 @@ def test_new_rules_keep_each_minutes_sums_and_views_also_through_a_takeover_and_
     user.cluster.kill(user.cluster.leader(0))
     user.check()
     user.check("geo", user.start + 2)
+
+    def ends() -> list[str | None]:
+        return [each["to"] for each in user.client.call("GET", "/v1/views", query={"advertiser": "a"})["views"]]
+
+    assert ends() == [None]
     user.order(sums={}, views={})
+    assert ends()[0] is not None
     user.order(undo=number)
+    assert ends() == [None]
     user.epoch_of = before
     user.check()
     user.check("geo", user.start + 2)

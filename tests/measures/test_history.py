@@ -11,6 +11,7 @@ from pathlib import Path
 from random import Random
 
 import duckdb
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -20,8 +21,9 @@ from kestrel.billing import evidence
 from kestrel.billing.books import View
 from kestrel.billing.drafting import Drafting, Pricing, book_invoice, book_rates
 from kestrel.billing.estimates import price_preview
+from kestrel.billing.filing import file_books, plan_filing, release_blocks
 from kestrel.billing.spend.leader import copy_live, snapshot_of
-from kestrel.billing.spend.messages import ReadSpend
+from kestrel.billing.spend.messages import Place, ReadSpend
 from kestrel.billing.spend.sheet import Sheet
 from kestrel.billing.stored import encode
 from kestrel.billing.verifying import NOTHING_COUNTED, Recount, add_recount, read_bases, write_verdict
@@ -30,13 +32,17 @@ from kestrel.breakdown.messages import Pass, Question, Snapshot, Task
 from kestrel.breakdown.render import render
 from kestrel.breakdown.scan import scan
 from kestrel.breakdown.search import advance
+from kestrel.changes import cursor, plan
 from kestrel.cli.evidence import Sums, periods_of
 from kestrel.counting import reference, tallies
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fields import NamedFields
 from kestrel.counting.fold import Fold
-from kestrel.epochs.restating import compare_totals, only_changed
+from kestrel.epochs.catches import Trial, try_rules
+from kestrel.epochs.notices import describe
+from kestrel.epochs.previews import _describe_catches
+from kestrel.epochs.restating import compare_totals, only_changed, restate_with_later
 from kestrel.errors import Conflict
 from kestrel.serving import top
 from kestrel.serving.exact import decode_windows, read_sums, source_of
@@ -45,9 +51,11 @@ from kestrel.serving.render import finish_csv
 from kestrel.serving.small import Layout, snapshot, write_small
 from kestrel.serving.views import check_view, live_rows
 from kestrel.serving.windows import Query, Top, visible_blocks
+from kestrel.settings import END_OF_TIME, Change, CountsRetention
+from kestrel.slowpath.duties import plan_expiry
 from kestrel.slowpath.step import forget_partition
 from kestrel.timeline.files import visible
-from kestrel.timeline.records import BeginEpoch, Book
+from kestrel.timeline.records import BeginEpoch, Book, Configure
 from kestrel.times import parse_minute
 from tests.measures.model import ADDED, Json, Model, counts_of, decimal, draw, minute_of
 from tests.measures.test_rows import packed
@@ -104,6 +112,7 @@ class Story(World):
         self.publish(BeginEpoch(epoch, start := self.random.randrange(START, timeline.exact_until)))
         self.stage()
         self.check_preview(epoch, start, timeline.exact_until)
+        self.check_notes(epoch, start, timeline.exact_until)
         self.live(1)
         self.activate()
         self.wait(5)
@@ -115,6 +124,16 @@ class Story(World):
         number, schedule = self.timeline.last_epoch + 2, self.timeline.schedule
         pieces = tuple((until, replace(epoch, continues=0)) for (_, epoch), (until, _) in pairwise(schedule))
         return replace(schedule[-1][1], number=number, earlier=pieces, continues=0)
+
+    def keep(self, minutes: int, counts: int) -> None:
+        """Sets both retentions, and deletes what expires."""
+        before, own = set(self.timeline.files), CountsRetention(counts * 60_000, 0)
+        lateness_ms = self.timeline.settings.lateness_ms
+        self.publish(Configure(Change(self.timeline.position, lateness_ms, minutes * 60_000, 0, counts=own)))
+        self.settle()
+        self.publish(plan_expiry(self.timeline, END_OF_TIME, END_OF_TIME))
+        for name in before - self.timeline.files.keys():
+            self.store.path(name).unlink()
 
     def fold(self) -> Fold:
         fold = Fold(self.timeline.settings)
@@ -212,7 +231,7 @@ class Story(World):
         # Each has a cpm of its own, so that each is a line of its own.
         rates = {"currency": "USD", "cpm": f"2.{self.timeline.position}", "cpc": "0.405", "prices": prices()}
         self.rates[start] = rates = rates | {"campaigns": {"d": {"prices": prices()}}}
-        pricing = Pricing(0, View.of(self.timeline, "a"), None, self.now_ms, True, self.timeline.floor)
+        pricing = Pricing(0, View.of(self.timeline, "a"), None, self.now_ms, True, self.timeline.counts_floor)
         pricing = replace(pricing, types=("impression", "click", *ADDED))
         self.publish(book_rates(self.store, pricing, json.dumps(rates | {"from": start * 60_000}).encode()).record)
 
@@ -230,9 +249,33 @@ class Story(World):
         old, new = (self.costs(self.model(epoch=each), start, end) for each in (None, epoch))
         assert sum(amounts) == sum(round(new[line] - old[line], 2) for line in old)
 
+    def check_catches(self) -> None:
+        timeline, epoch = self.timeline, Epoch(self.timeline.last_epoch + 1, Rules(("p3", "p4")))
+        trial = Trial(timeline.settings, self.files("archive"), timeline.schedule, epoch, None, START)
+        shown = _describe_catches(try_rules(self.store, trial), False)
+        (rule,) = (each for each in shown["rules"] if each["rule"] == "block_publishers")
+        for figures, publisher in (shown["current"], None), (rule["current"], "p3"):
+            types = [event["type"] for event, _ in self.model().select(START, END_OF_TIME, publisher=publisher)]
+            assert (figures["impressions"], figures["clicks"]) == (types.count("impression"), types.count("click"))
+            assert figures["types"] == {name: {"count": types.count(name)} for name in ADDED}
+
+    def check_notes(self, epoch: Epoch, start: int, end: int) -> None:
+        scope = self.timeline.schedule, epoch.number, start, end, ()
+        totals = compare_totals(self.store, self.files("block"), *scope)
+        restated = restate_with_later(self.store, totals, [], *scope)
+        for advertiser, listed in restated.campaigns.items():
+            for campaign in None, *listed:
+                note = json.loads(msgspec.json.encode(describe(restated, advertiser, campaign)))
+                for side, model in ("before", self.model()), ("after", self.model(epoch=epoch)):
+                    verdicts = model.select(start, end, advertiser=advertiser, campaign=campaign)
+                    assert billable(note.get("campaign", note)[side]) == billable(model.tally(verdicts, start, end))
+
     def check_spend(self) -> None:
         self.sheet.update(self.store, snapshot_of(self.timeline, self.now, [*copy_live(self.fold(), None)], None, 0))
         shown = json.loads(b"".join(self.sheet.write(ReadSpend(0, "a", None)).advertisers).replace(b"\xfe,", b""))
+        from_elsewhere = self.sheet.write(ReadSpend(0, "a", Place(self.sheet.id + 1, 0, 0, 0, 0, 0)))
+        again = json.loads(b"".join(from_elsewhere.advertisers).replace(b"\xfe,", b""))["campaigns"]
+        assert {name: again[name] for name in shown["campaigns"]} == shown["campaigns"]
         costs = self.costs(model := self.model(), MIDNIGHT, self.now + 1)
         for campaign, tally in model.window("a", MIDNIGHT, self.now + 1)["rows"].items():
             own = shown["campaigns"][campaign]
@@ -328,9 +371,49 @@ def test_every_reader_agrees_with_the_model(seed: int, tmp_path: Path, monkeypat
         story.compact()
         check()
     story.check_audit()
+    story.check_catches()
     story.check_breakdowns()
     for invoice in story.invoices:
         story.check_invoice(invoice)
+
+
+def test_the_feed_needs_no_block_that_holds_only_views(tmp_path: Path) -> None:
+    story, scope = Story(tmp_path, 0, 10_000), cursor.Scope(START, 1)
+    story.live(7)
+    story.compact()
+    place = plan.resume(story.timeline, scope, cursor.Place())
+    needed, blocks = plan.reading_of(story.timeline, scope, place, place.slice).files, story.files("block")
+    assert {*needed} == {block for block in blocks if not block.has_only_views} != {*blocks}
+
+
+@pytest.mark.parametrize("seed", [3, 4])
+def test_counts_that_outlast_their_raw_records_agree_with_the_model(seed: int, tmp_path: Path) -> None:
+    story = Story(tmp_path, seed, 10_000)
+    story.live(7)
+    story.invoice()
+    story.restate(story.new_epoch())
+    story.live(3)
+    story.compact()
+    story.wait(30)
+    story.keep(minutes=10, counts=1000)
+    assert story.timeline.counts_floor < START < story.now - 15 < story.timeline.floor
+    assert not story.files("archive", "index")
+    story.set_rates(START + 2)
+    story.compact()
+    story.check_counts()
+    story.check_spend()
+    story.invoice()
+    assert story.invoices[-1]["recountable"] is False
+
+    story.set_rates(START + 1)
+    story.wait(15)
+    story.keep(minutes=10, counts=12)
+    while job := plan_filing(story.timeline, 0):
+        story.publish(file_books(story.store, job))
+    story.publish(release_blocks(story.timeline))
+    assert not story.files("block")
+    story.invoice()
+    assert story.invoices[-1]["adjustments"]
 
 
 def test_an_audit_finds_a_wrong_sum_that_the_kernel_would_repeat(tmp_path: Path, monkeypatch) -> None:

@@ -8,14 +8,18 @@ from kestrel.billing.books import Count, Line
 from kestrel.billing.money import Rates, TypePrice, check_types
 from kestrel.billing.stored import FORMAT, decode, encode
 from kestrel.billing.usage import TypeUsage, Usage
+from kestrel.configure.endpoint import counts_retention
 from kestrel.configure.types import with_added
+from kestrel.configure.wire import NewSettings
 from kestrel.epochs.measures import check_measures
 from kestrel.errors import Conflict
+from kestrel.settings import Settings
 
 
 @pytest.mark.parametrize(
     "declare",
     [
+        lambda level: counts_retention(NewSettings(counts_retention="400d"), Settings(), level),
         lambda level: with_added((), ["conversion"], level),
         lambda level: check_measures({"click": "price"}, {}, ["click"], level),
         lambda level: check_measures({}, {"geo": ("country",)}, [], level),

@@ -1,8 +1,11 @@
 """One real cluster that is spread, resized and gathered, while everything that users do goes on working."""
 
+import psutil
+
 from kestrel.client import Client
 from tests.backup import story
-from tests.cluster import wait_until
+from tests.cluster import event, wait_until
+from tests.known_bugs.clusters import paused
 from tests.serving.reading import MINUTE, this_minute
 
 FLAGS = ("--partitions", "1", "--lateness", "10m")
@@ -63,3 +66,32 @@ def test_every_event_counts_once_while_a_partition_is_spread_and_gathered(start_
         assert (totals(each, *history), totals(each, *present)) == ((240, 48), (500, 100))
         story.check_books(each, invoice, *history)
     wait_until(lambda: not cluster.status()["problems"], "the stripes to be gone without a trace")
+
+
+def test_old_records_are_read_while_the_slow_path_hangs_on_another_days_late_event(start_cluster):
+    cluster, minute = start_cluster("--partitions", "1"), story.days_ago(1)
+    spread(cluster, 2)
+    save(cluster, [event("old", time=minute)])
+    workers = [child for node in range(3) for child in psutil.Process(cluster.pid(node)).children()]
+    query = {"advertiser": "a1", "from": minute, "to": minute + MINUTE}
+    with paused([each for each in workers if "step" in each.cmdline()]):
+        assert cluster.send([event("late", time=story.days_ago(20))]).status == 202
+        assert b'"old"' in cluster.get("/v1/log", query, timeout=20).body
+
+
+def test_one_order_to_trust_the_disks_covers_all_logs_of_a_partition(start_cluster):
+    def are_all_waiting():
+        (partition,) = cluster.status()["partitions"]
+        return [each["state"] for each in (partition, *partition["stripes"])] == ["unavailable"] * 3
+
+    cluster, now = start_cluster(*FLAGS), this_minute()
+    spread(cluster, 2)
+    save(cluster, live(now, 50))
+    cluster.kill(0, 1, 2)
+    for node in range(3):
+        cluster.wipe(node)
+    cluster.restart(0, 1, 2)
+    wait_until(are_all_waiting, "all three logs to wait")
+    assert cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0
+    save(cluster, live(now, 100))
+    assert wait_until(lambda: totals(cluster, now, now + MINUTE, "minute")) == (100, 0)

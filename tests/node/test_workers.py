@@ -63,7 +63,8 @@ async def pool(tmp_path, monkeypatch, pytestconfig):
         tasks.append(asyncio.create_task(work))
         return tasks[-1]
 
-    node = SimpleNamespace(name="n0", files=SimpleNamespace(store=FileStore(tmp_path)), partitions={}, spawn=spawn)
+    node = SimpleNamespace(name="n0", partitions={}, spawn=spawn)
+    node.files = SimpleNamespace(store=FileStore(tmp_path), read_range=None)
     node.network = SimpleNamespace(listen=lambda kind, handler: None)
     node.pacer, node.overload = Pacer(node), Overload()
     node.wal, node.now = SimpleNamespace(sync_seconds=0.0), lambda: Now(time.monotonic(), time.time_ns() // 10**6)
@@ -75,6 +76,15 @@ async def pool(tmp_path, monkeypatch, pytestconfig):
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
     await until(lambda: all(lane.process.child.reaped for lane in pool._lanes.values() if lane.process))
+
+
+async def test_an_idle_process_that_hangs_beside_a_busy_one_is_replaced_too_and_a_sound_one_stays(pool):
+    frozen, sound = await pool.run("log", compute, 0), await pool.run("books", compute, 0)
+    os.kill(frozen, signal.SIGSTOP)
+    with pytest.raises(Unavailable):
+        await pool.run("step", hang)
+    await until(lambda: not pool._lanes["log"].running)
+    assert await pool.run("log", compute, 0) != frozen and await pool.run("books", compute, 0) == sound
 
 
 async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(pool):

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from kestrel.http.messages import Request
+from kestrel.partition.rounds import Rounds
 from kestrel.serving import direct, publish, source
 from kestrel.serving.messages import Fetches
 from kestrel.serving.reads import Reads
@@ -45,6 +46,8 @@ class Site(Reader, Sessions):
         Sessions.__init__(self)
         self.world, self.state, self.fold = world, world.state, world.fold
         self.view, self.files = SimpleNamespace(settings=world.settings, routes={}), SimpleNamespace(store=world.store)
+        self.rounds = Rounds()
+        self.partitions: dict[int, Any] = {}
         self.leaders = self.network = self.workers = self
         self.confirmations = self.fetches = 0
         self.frozen: set[str] = set()

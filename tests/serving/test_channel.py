@@ -294,8 +294,66 @@ def test_streams_slow_gradually_while_reads_are_shed_and_are_back_to_normal_with
             assert len(site.messages()) > 26
             return updates
 
+    monkeypatch.setattr("kestrel.serving.rounds.CHEAP_MESSAGES_PER_S", 1)
     normal, slowing, _, slowest, _, recovered = on_virtual_clock(story(), monkeypatch)
     assert (19 <= normal <= 21, 11 < slowing < 18, slowest, recovered) == (True, True, 5, 20)
+
+
+@pytest.mark.parametrize(("level", "in_3_s"), [(Level.NONE, 30), (Level.READS, 30), (Level.EVENTS, 20)])
+def test_a_few_streams_hardly_slow_on_a_busy_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, level: Level, in_3_s: int
+) -> None:
+    async def story() -> int:
+        with running_site(tmp_path) as site:
+            await site.open_stream()
+            site.reads.rounds.machine = level
+            await asyncio.sleep(12.01)
+            before = site.fetches
+            await asyncio.sleep(3)
+            return site.fetches - before
+
+    assert on_virtual_clock(story(), monkeypatch) == in_3_s
+
+
+@pytest.mark.parametrize(
+    ("streams", "strain", "in_6_s"),
+    [(12, 0.0, 40), (12, 1 / 3, 20), (12, 1.0, 10), (6, 1.0, 20), (3, 1.0, 40), (2, 1.0, 60)],
+)
+def test_a_strained_node_slows_its_streams_only_if_they_are_many(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, streams: int, strain: float, in_6_s: int
+) -> None:
+    async def story() -> int:
+        with running_site(tmp_path) as site:
+            for _ in range(streams):
+                await site.open_stream()
+            site.reads.rounds.strain = strain
+            await asyncio.sleep(1)
+            before = site.fetches
+            await asyncio.sleep(6)
+            return site.fetches - before
+
+    monkeypatch.setattr("kestrel.serving.rounds.CHEAP_MESSAGES_PER_S", 20)
+    assert on_virtual_clock(story(), monkeypatch) == in_6_s
+
+
+@pytest.mark.parametrize(("round_s", "most_s"), [(0.13, 0.131), (9, 0.26)])
+def test_an_update_waits_a_moment_for_the_round_that_is_under_way(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, round_s: float, most_s: float
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            await site.open_stream()
+            await asyncio.sleep(1.01)
+            before, loop = len(site.messages()), asyncio.get_running_loop()
+            site.rounds.begin()
+            site.send("new")
+            loop.call_later(round_s, site.rounds.complete)
+            await asyncio.sleep(0.129)
+            assert not any(message["windows"] for message in site.messages()[before:])
+            await asyncio.sleep(most_s - 0.129)
+            assert any(message["windows"] for message in site.messages()[before:])
+
+    on_virtual_clock(story(), monkeypatch)
 
 
 def test_one_frozen_leader_slows_no_other_partitions_streams_or_polls(

@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from kestrel.archive.tally import counted_in
 from kestrel.cluster import rebuild
 from kestrel.counting.fold import Fold
 from kestrel.log.leader import Leader
@@ -75,13 +76,7 @@ def a_deposed_leader_answering_reads():
 
 
 def a_cutover_that_overlaps_the_next():
-    class Overlapping(Fold):
-        def __init__(self, settings):
-            super().__init__(settings)
-            table = self.counter.table
-            self.counter.table = lambda start, end, **options: table(start, end + 1, **options)
-
-    return patch("kestrel.slowpath.step.Fold", Overlapping)
+    return patch("kestrel.slowpath.step.counted_in", lambda tallies, start, end: counted_in(tallies, start, end + 1))
 
 
 def a_cutover_that_skips_a_record():

@@ -77,6 +77,9 @@ class Post:
         """A close travels behind the body."""
         return self.was_closed and self.unread <= _READ_BYTES
 
+    def turn_away(self):
+        """It uses no TLS."""
+
     def has_unread_input(self):
         return self.unread > 0
 

@@ -1,10 +1,14 @@
 """A write-ahead log whose changes become durable in order, some time after a flush."""
 
 import asyncio
+from bisect import bisect_right
+from operator import attrgetter
 
 from kestrel.log.entry import Snapshot
 from kestrel.storage.wal.format import Head
 from tests.simulator.oracle import Broken
+
+_POSITION = attrgetter("position")
 
 
 class Image:
@@ -40,9 +44,10 @@ class Image:
         self.entries.append(entry)
 
     def adopt(self, term, keep, route=None):
+        end = min(keep, self.last)
         self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
-        self.remnant = ()
-        assert self.last == keep
+        self.remnant = [entry for entry in self.remnant if entry.last <= keep]
+        assert self.last == end
 
     def damage(self, intact, end_known=False):
         earlier = self.held if self.damaged else 0
@@ -103,18 +108,29 @@ class Log:
         self.wal, self.partition = wal, partition
         self.durable = wal.disk.image(partition)
         self.memory = self.durable.copy()
+        self._summed = None, 0, 0
+        """A list of entries, how many of them have been added up, and their size. Only appending keeps the list."""
 
     damaged = property(lambda self: self.memory.damaged)
     held = property(lambda self: self.memory.held)
     ended = property(lambda self: self.memory.ended)
-    unarchived_bytes = property(lambda self: sum(len(entry.payload) + 72 for entry in self.memory.entries))
     term = property(lambda self: self.memory.term)
     base = property(lambda self: self.memory.base)
     last = property(lambda self: self.memory.last)
 
     @property
+    def unarchived_bytes(self):
+        entries = self.memory.entries
+        _, count, size = self._summed if self._summed[0] is entries else (None, 0, 0)
+        if count < len(entries):
+            size += sum(len(entry.payload) + 72 for entry in entries[count:])
+            self._summed = entries, len(entries), size
+        return size
+
+    @property
     def synced(self):
-        return self.durable.last if (self.durable.term, self.durable.damaged) == (self.term, self.damaged) else 0
+        durable, memory = self.durable, self.memory
+        return durable.last if durable.term == memory.term and durable.damaged == memory.damaged else 0
 
     @property
     def last_time(self):
@@ -184,7 +200,13 @@ class Log:
 
     def locate(self, after, through):
         assert after >= self.base
-        return [entry for entry in self.memory.entries if after < entry.position <= through]
+        return self.memory.entries[self._index_after(after) : self._index_after(through)]
+
+    def _index_after(self, position):
+        index = bisect_right(entries := self.memory.entries, position, key=_POSITION)
+        if position != (entries[index - 1].last if index else self.base):
+            raise ValueError(f"no entry ends at {position}")
+        return index
 
     def change(self, name, *arguments):
         getattr(self.memory, name)(*arguments)
@@ -217,6 +239,12 @@ class Wal:
     def drop(self, partition):
         self.log(partition).change("drop")
         self.disk.notes.pop(partition, None)
+
+    def put_back(self, partition, image):
+        """As if that log had a disk of its own."""
+        self.persist(len(self.unsynced))
+        self._logs.pop(partition, None)
+        self.disk.images[partition] = image.copy()
 
     def flush(self):
         if self.unsynced and not self._syncing:

@@ -72,6 +72,9 @@ class Exchange:
         """These senders vanish without a close."""
         return False
 
+    def turn_away(self):
+        """They use no TLS."""
+
     def respond(self, response):
         require(not self.status, "a request was answered twice", self.number)
         self.status, self.answered_at = response.status, self.world.loop.time()
@@ -141,7 +144,7 @@ class World:
     doubt = on_connect = close = read
 
     def work(self, seconds):
-        self.loop._clock.now += seconds
+        self.loop.now += seconds
         self.worked_s += seconds
 
     def post(self, sender, is_light, due, partition=None):

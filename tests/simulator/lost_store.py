@@ -9,6 +9,7 @@ from kestrel.cluster.records import CLUSTER, PLANS, ROUTES, SHARED
 from kestrel.log.route import Plan, Route, Witness
 from kestrel.meta import codec
 from kestrel.meta.store import Changes, Item
+from kestrel.timeline.stripes import is_stripe
 from tests.simulator.disasters import kill_all
 from tests.simulator.oracle import require
 
@@ -60,6 +61,9 @@ def _recover(world, older, witnesses, history):
     if absent:
         return  # That takes --accept-loss. This operator finds the store's own data instead.
     for number in world.routes:
+        if is_stripe(number) and not any(number in process.view.routes for process in world.processes.values()):
+            require(world.routes[number].term == 1, "P1: no node knows the route of a log that has had a leader")
+            continue  # No node had heard of it yet, so the coordinator places it again.
         world.routes[number] = codec.decode(values[f"{ROUTES}{number}"], Route, "a route")
         world.plans[number] = codec.decode(values[f"{PLANS}{number}"], Plan, "a plan")
     world.documents = {key: codec.unwrap(values[SHARED + key], key) for key in world.documents}

@@ -1,6 +1,5 @@
 """The oracle's account of stripes. It merges their logs into their home's, so that all other checks see one order."""
 
-import math
 from collections import Counter, defaultdict, deque
 from typing import NamedTuple
 
@@ -26,7 +25,11 @@ class Merger:
         """For each stripe: how far it has been gathered, and by which position of its home."""
         self._places = defaultdict(dict)
         """For each stripe: by an event's position there, its position at home."""
-        self._released, self._archived = Counter(), Counter()
+        self._archived = defaultdict(lambda: [(0, 0)])
+        """For each home: how far it has been archived, and by which of its positions."""
+        self._survivors = {}
+        """For each stripe whose home has lost records: its positions that only those records had archived."""
+        self._released = Counter()
         self._acknowledged = defaultdict(list)
         """For each home: the true time, the stripe and its position."""
 
@@ -42,19 +45,17 @@ class Merger:
             case records.Adopted():
                 self._closed_until[log] = record.barrier.closed_until
             case records.Released():
-                self._released[log] = record.through
-                dropped = [place for position, place in self._places[log].items() if position <= record.through]
-                require(max(dropped, default=0) <= self._archived[home_of(log)], "P1: unarchived events were dropped")
+                self._drop(log, record.through)
             case records.Cutover():
-                self._archived[log] = record.through
+                self._archived[log].append((record.through, entry.last))
             case records.Gathered():
                 self._gather(log, entry, record)
             case records.Announced():
-                settings.announce(log, entry.time)
+                settings.announce(log, entry)
             case records.Passed():
-                settings.pass_barrier(log)
+                settings.pass_barrier(log, entry)
             case records.Opened():
-                settings.spread(log, entry.time, bool(timeline.spread.stripes))
+                settings.spread(log, entry, bool(timeline.spread.stripes))
                 self._oracle.seen[f"opened {len(timeline.spread.stripes)}"] += 1
 
     def _gather(self, home, entry, record):
@@ -65,8 +66,10 @@ class Merger:
             gathered.append((stretch.through, entry.last))
             while waiting and waiting[0].position <= stretch.through:
                 saved = waiting.popleft()
-                closed_until = self._oracle.settings.closed_until(home, entry.time)
-                require(saved.closed_until == closed_until, "P6: a stripe closed elsewhere than its home", saved)
+                agrees = saved.closed_until == self._oracle.settings.closed_until(home, entry.time)
+                require(
+                    agrees or stretch.stripe in self._survivors, "P6: a stripe closed elsewhere than its home", saved
+                )
                 self._oracle.record(home, position, saved.event, entry.time)
                 self._oracle.seen["gathered events"] += 1
                 self._places[stretch.stripe][saved.position] = position
@@ -89,19 +92,43 @@ class Merger:
             require(time >= as_of or position <= reached.get(stripe, 0), "P4: as_of has passed a saved event", stripe)
 
     def lose_after(self, log, end):
-        """An operator has given up the log's later records. Returns the home's positions of a stripe's lost events."""
-        self._acknowledged[home_of(log)].clear()
+        """An operator has given up the log's later records."""
+        home = home_of(log)
+        self._acknowledged[home].clear()
         if is_stripe(log):
-            self._ungathered[log] = deque(each for each in self._ungathered[log] if each.position <= end)
-            return {place for position, place in self._places[log].items() if position > end}
-        for stripe, gathered in self._gathered.items():
-            if home_of(stripe) == log:
-                gathered[:] = [each for each in gathered if each[1] <= end]
-                after = max(gathered[-1][0], self._released[stripe])
-                self._ungathered[stripe] = deque(each for each in self._logged[stripe] if each.position > after)
-        return set()
+            later = {each.position for each in self._logged[log] if each.position > end}
+            self._lose(log, later - self._archived_of(log))
+            return
+        own = [stripe for stripe in (*self._logged, *self._gathered) if home_of(stripe) == home]
+        archived = {stripe: self._archived_of(stripe) for stripe in own}
+        self._archived[home] = [each for each in self._archived[home] if each[1] <= end]
+        for stripe, positions in archived.items():
+            gathered = self._gathered[stripe] = [each for each in self._gathered[stripe] if each[1] <= end]
+            self._places[stripe] = {position: at for position, at in self._places[stripe].items() if at <= end}
+            self._ungathered[stripe] = deque(each for each in self._logged[stripe] if each.position > gathered[-1][0])
+            self._survivors.setdefault(stripe, set()).update(positions - self._archived_of(stripe))
+            self._drop(stripe, self._released[stripe])
 
     def deleted(self, stripe):
-        self._released[stripe] = math.inf
-        if self._ungathered[stripe]:
-            self._oracle.world.fail(Broken(f"P1: log {stripe} was deleted before its events had positions"))
+        try:
+            self._drop(stripe, max((each.position for each in self._logged[stripe]), default=0))
+        except Broken as error:
+            self._oracle.world.fail(error)
+
+    def _archived_of(self, stripe):
+        archived = self._archived[home_of(stripe)][-1][0]
+        return {position for position, place in self._places[stripe].items() if place <= archived}
+
+    def _drop(self, stripe, through):
+        """The stripe's log no longer holds these positions. Only lost records can have let it drop unarchived ones."""
+        self._released[stripe] = max(self._released[stripe], through)
+        lost = {each.position for each in self._logged[stripe] if each.position <= through} - self._archived_of(stripe)
+        require(lost <= self._survivors.get(stripe, set()), "P1: unarchived events were dropped", stripe, lost)
+        if lost:
+            self._lose(stripe, lost)
+
+    def _lose(self, stripe, positions):
+        self._logged[stripe] = [each for each in self._logged[stripe] if each.position not in positions]
+        self._ungathered[stripe] = deque(each for each in self._ungathered[stripe] if each.position not in positions)
+        places = {self._places[stripe].pop(position, None) for position in positions}
+        self._oracle.lose(home_of(stripe), places.__contains__)

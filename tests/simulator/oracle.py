@@ -57,17 +57,25 @@ class Oracle:
         partition, end = route.partition, route.start - 1
         if lossy:
             self.entries[partition] = {at: key for at, key in self.entries[partition].items() if at <= end}
-            home, places = home_of(partition), self.merger.lose_after(partition, end)
-            for lost in [
-                each for each in self.records[home] if each[0] in places or (home == partition and each[0] > end)
-            ]:
-                self.records[home].remove(lost)
-                self._namesakes[identity(lost[1])].remove(lost)
+            self._timelines = {
+                key: state for key, state in self._timelines.items() if key[0] != partition or key[1] <= end
+            }
+            self.lose(home_of(partition), lambda position: position > end and not is_stripe(partition))
+            self.merger.lose_after(partition, end)
             self.settings.lose_after(partition, end)
-            self.saved[home], self._last_provisional, self._by_version = [], {}, {}
         elif max(self.entries[partition], default=0) > end:
             self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
         self._ends[partition, route.term - 1] = end
+
+    def lose(self, partition, is_lost):
+        """The records at those positions are gone. A copy of one of them is then no duplicate."""
+        known, self.records[partition] = self.records[partition], []
+        for _, event, *_ in known:
+            self._namesakes.pop(identity(event), None)
+        for position, event, _, late, _ in known:
+            if not is_lost(position):
+                self._add(partition, position, event, late)
+        self.saved[partition], self._last_provisional, self._by_version = [], {}, {}
 
     def applied(self, partition, term, entry):
         end = self._ends.get((partition, term), entry.last)
@@ -123,8 +131,10 @@ class Oracle:
                     require(agents in (["poison"], ["slow bot"]), "P3: a harmless event was exempted", each, agents)
 
     def record(self, partition, position, event, time):
+        self._add(partition, position, event, event["time"] // 60_000 < self.settings.closed_until(partition, time))
+
+    def _add(self, partition, position, event, late):
         settings, minute = self.world.settings, event["time"] // 60_000
-        late = minute < self.settings.closed_until(partition, time)
         earlier = self._namesakes[identity(event)]
         duplicate = any(abs(near - minute) * 60_000 <= settings.dedup_window_ms for _, _, near, _, _ in earlier)
         earlier.append((position, event, minute, late, duplicate))

@@ -12,6 +12,7 @@ from kestrel.billing import filing
 from kestrel.billing import leader as clerk
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
+from kestrel.epochs import shares
 from kestrel.epochs.staging import Task, run_task
 from kestrel.errors import KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
@@ -52,6 +53,7 @@ class Process:
         self.partitions = self.replication.partitions
         self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)
         self.network.handle(Task, partial(run_task, self))
+        shares.install(self)
         direct.install(self)
         clerk.install(self)
         service.install(self)
@@ -260,6 +262,9 @@ class Background:
         await asyncio.sleep(self.world.random.expovariate(100))
         if function is run_step and self.world.defers:
             arguments = [deferring.hurried(self.world, *arguments)]
+        home = function is run_step and self.process.partitions.get(arguments[0].partition)
+        if home and home.timeline.spread.retiring and self.world.retires_slowly:
+            await asyncio.sleep(self.world.random.uniform(0, 10))
         self._calls.run_job()
         try:
             result, deaths = function(self._jobs_store, *arguments), self._deaths
@@ -312,3 +317,5 @@ class Background:
         if self.world.random.random() < self.world.loss:
             raise Unavailable("the files could not be copied")
         return [replace(file, holders=tuple(nodes)) for file in files]
+
+    spread = spread_or_delete

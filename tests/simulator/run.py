@@ -84,7 +84,10 @@ def _surroundings():
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.slowpath.step.read_located", iter),
             patch("kestrel.slowpath.tail.read_located", iter),
+            patch("kestrel.stripes.tails.read_located", iter),
+            patch("kestrel.stripes.loading.LAST_PIECES", 1),
             patch("kestrel.archive.runs.LEAST_IDS", 1),
+            patch("kestrel.epochs.shares.WORTHWHILE_BYTES", 1),
             patch("kestrel.slowpath.subtotals.read_located", iter),
             patch("kestrel.billing.filing.UNFILED_BYTES", 300),
             patch("kestrel.node.duties.replicate", keep),
@@ -102,7 +105,7 @@ async def _supervise(seed, folder, tell, serving, spread):
     world.changes_settings = tell is _story and settings.is_injected(seed)
     world.defers = tell is _story and deferring.is_injected(seed)
     world.calls_fail = tell is _story and failing_calls.is_injected(seed)
-    world.spreads = spread
+    world.spreads, world.retires_slowly = spread, stripes.retires_slowly(seed)
     world.starts_skewed = starts_skewed(seed)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
     story = asyncio.create_task(_beside_dashboards(world, tell) if serving else tell(world))
@@ -145,7 +148,7 @@ async def _story(world, operate=operate):
         deadline = world.loop.time() + HEALED_S
         while not (sender.done() and _settled(world, epoch)):
             if world.loop.time() > deadline:
-                raise Broken(f"no progress after healing: {_describe(world)}")
+                raise Broken(f"no progress after healing: {describe(world)}")
             await asyncio.sleep(0.5)
         for advertiser in ADVERTISERS:
             leader = world.routes[partition_of(advertiser, world.settings.partitions)].leader
@@ -178,7 +181,7 @@ def _settled(world, epoch):
     return True
 
 
-def _describe(world):
+def describe(world):
     replicas = [
         (name, number, partition.leading, partition.replica.waiting(), partition.trouble, partition.timeline.replay)
         for name, process in world.processes.items()

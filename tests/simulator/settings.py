@@ -43,38 +43,46 @@ class Period(NamedTuple):
     closed_before: int
 
 
+class Barriers(NamedTuple):
+    """A spread partition's windows close only at barriers: up to which minute they have, and will. Otherwise None."""
+
+    position: int
+    closed: int | None
+    announced: int | None
+
+
 class History:
     def __init__(self, world):
         self.world = world
         self.orders = []
         self._first = Change(0, world.settings.lateness_ms, world.settings.retention_ms, 0)
         self.periods = defaultdict(lambda: [Period(0, 0, self._first, 0)])
-        self._closed, self._announced = {}, {}
-        """For spread partitions, whose windows close only at barriers: up to which minute they have, and will."""
+        self._barriers = defaultdict(lambda: [Barriers(0, None, None)])
 
-    def spread(self, partition, time, has_stripes):
-        if has_stripes:
-            self._closed[partition] = self._announced[partition] = self.closed_until(partition, time)
-        elif self._closed.pop(partition, None):
-            del self._announced[partition]
+    def spread(self, partition, entry, has_stripes):
+        closed = self.closed_until(partition, entry.time) if has_stripes else None
+        self._barriers[partition].append(Barriers(entry.position, closed, closed))
 
-    def announce(self, partition, time):
-        self._announced[partition] = self._due(partition, time)
+    def announce(self, partition, entry):
+        barriers = self._barriers[partition]
+        barriers.append(Barriers(entry.position, barriers[-1].closed, self._due(partition, entry.time)))
 
-    def pass_barrier(self, partition):
-        self._closed[partition] = self._announced[partition]
+    def pass_barrier(self, partition, entry):
+        barriers = self._barriers[partition]
+        barriers.append(Barriers(entry.position, barriers[-1].announced, barriers[-1].announced))
 
     def logged(self, partition, entry, change):
         if change.number > self.periods[partition][-1].change.number:
-            closed = self._announced.get(partition) or self._due(partition, entry.time)
+            closed = self._barriers[partition][-1].announced or self._due(partition, entry.time)
             period = Period(entry.position, entry.time, change, closed)
             self.periods[partition].append(period)
 
     def lose_after(self, partition, end):
-        self.periods[partition] = [period for period in self.periods[partition] if period.position <= end]
+        for history in self.periods, self._barriers:
+            history[partition] = [each for each in history[partition] if each.position <= end]
 
     def closed_until(self, partition, time):
-        return self._closed.get(partition) or self._due(partition, time)
+        return self._barriers[partition][-1].closed or self._due(partition, time)
 
     def _due(self, partition, time):
         last = self.periods[partition][-1]

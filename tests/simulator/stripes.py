@@ -24,6 +24,11 @@ class Placements(dict):
         dict.__setitem__(self.ended if number in self.ended else self, number, value)
 
 
+def retires_slowly(seed):
+    """Steps of past eras then take seconds, so that faults and further resizes meet retiring logs."""
+    return seed >= 1000 and seed % 4 > 0
+
+
 def wish(world, home, stripes):
     world.documents[f"{layouts.WISHES}{home}"] = msgspec.json.encode(layouts.Wish(stripes))
     world.announce()
@@ -54,6 +59,11 @@ def place(world):
 
 def is_settled(world, home, timeline):
     spread, layout = timeline.spread, layouts.read(world.documents, home)
-    is_published = (layout.stripes, layout.planned) == (tuple(each.number for each in spread.stripes), ())
-    is_sound = spread.current.is_whole and not any(each.broken for each in spread.stripes)
+    is_published = layout.sets == (tuple(each.number for each in spread.stripes), ()) and not spread.retiring
+    lost_until = loss.resume if (loss := world.routes[home].loss) and loss.accepted_term else 0
+    is_sound = spread.current.is_whole and not any(each.broken or each.planned < lost_until for each in spread.stripes)
     return is_published and is_sound and len(spread.stripes) == layouts.wish(world.documents, home).stripes
+
+
+def destinations(timeline):
+    return layouts.of_timeline(timeline).destinations

@@ -25,6 +25,13 @@ def test_throughput_stays_near_capacity_and_the_overload_ends(crowd):
     assert figures.recovery_s <= 2
 
 
+@pytest.mark.parametrize("crowd", CROWDS[1:3], ids=str)
+def test_the_wider_window_of_a_node_that_waits_for_its_core_does_not_swamp_the_leaders(crowd):
+    update = Window.update
+    with patch.object(Window, "update", lambda window, busy_s, now, _: update(window, busy_s, now, busy_s / 2)):
+        test_throughput_stays_near_capacity_and_the_overload_ends(crowd)
+
+
 def a_window_for_all_that_fits_in_memory():
     return patch.object(Window, "for_bulk", 256 * MIB)
 

@@ -1,4 +1,4 @@
-"""`trust-disks` takes a home back to before a resize. That loses events (bug 391), which must never be silent."""
+"""`trust-disks` takes a home back in time. Its stripes keep all that they hold, and no other loss is silent."""
 
 import asyncio
 from unittest.mock import patch
@@ -6,15 +6,22 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Unavailable
 from kestrel.partition.submit import Archived, Outcome
+from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
-from tests.simulator.clients import log_of
+from tests.simulator import going_back, settings
+from tests.simulator.checking import Broken
+from tests.simulator.clients import Reader, log_of
 from tests.simulator.disasters import images_of, kill_all, restart_on
 from tests.simulator.process import call
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
+
+
+def keep_the_window_open(world):
+    settings.order(world, 50_000, world.settings.retention_ms)
 
 
 async def cursor_at(scene, impressions):
@@ -41,6 +48,7 @@ def test_the_loss_waits_for_an_operator_and_its_cursors_and_receipts_get_errors(
     async def story(world):
         scene = SpreadScene(world)
         home = scene.number
+        keep_the_window_open(world)
         await scene.spread(stripes_before)
         await scene.send("archived")
         sound_cursor = await cursor_at(scene, 1)
@@ -62,16 +70,15 @@ def test_the_loss_waits_for_an_operator_and_its_cursors_and_receipts_get_errors(
         said = str([world.processes[name].partitions[home].replica.waiting() for name in world.routes[home].nodes])
         assert "may be missing" in said and "knows of none" not in said
 
-        # The oracle neither undoes a resize nor expects stripes to be lost, so the counts are checked here.
-        world.oracle.settings.spread(home, 0, bool(stripes_before))
-        with patch.object(world.oracle.merger, "deleted"), patch.object(world.oracle, "answered"), delayed_rounds():
+        with delayed_rounds():
             await scene.trust_disks(home, old)
             assert not scene.timeline.has_lost(sound_cursor)
             await check_lost(scene, cursor, receipt)
             if stripes_before:  # The resize archived that stripe's events in files that the home has forgotten.
                 await check_lost(scene, early_cursor, early_receipt)
-            assert (await scene.window())[2] == (1 if stripes_before else 2)
+            assert (await scene.window())[2] == (5 if stripes_before else 6)
             await scene.send("archived", "before", *"abcd")
+            await scene.until(scene.closes_at + 47_000)
             await scene.end_with(6)
 
     def delayed_rounds():
@@ -84,3 +91,77 @@ def test_the_loss_waits_for_an_operator_and_its_cursors_and_receipts_get_errors(
         return patch.object(Gatherer, "run", later)
 
     simulate(SEED, story)
+
+
+def test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost():
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(1)
+        async with scene.leader.partitions[scene.number].stepping:
+            await scene.send("a")
+            receipt, cursor = await receipt_of_a_late_event(scene, "late"), await cursor_at(scene, 1)
+            await asyncio.sleep(0.5)
+            old = images_of(world, scene.number)
+        await scene.leader.partitions[scene.number].archive_all_written()
+        async with scene.leader.partitions[scene.number].stepping:
+            await scene.send("b", "c")
+            await scene.trust_disks(scene.number, old)
+        await check_lost(scene, cursor, receipt)
+        await scene.until(scene.closes_at + 47_000)
+        await scene.end_with(2)
+
+    simulate(SEED, story)
+
+
+def test_a_stripes_worker_does_not_go_on_from_a_step_that_its_home_has_forgotten():
+    async def story(world):
+        scene, run = SpreadScene(world), Gatherer.run
+
+        async def later(gatherer):
+            await asyncio.sleep(3)
+            await run(gatherer)
+
+        keep_the_window_open(world)
+        await scene.spread(1)
+        await asyncio.sleep(5)
+        home = scene.leader.partitions[scene.number]
+        async with home.stepping:
+            await scene.send("a")
+            await scene.window()
+            await asyncio.sleep(0.5)
+            old = images_of(world, scene.number)
+            await scene.send("a")
+            await scene.window()
+        with patch("kestrel.slowpath.duties.join", side_effect=Unavailable("never published")) as join:
+            home.hurry(home.state.position)
+            while not join.called:
+                await asyncio.sleep(0.1)
+            with patch.object(Gatherer, "run", later):
+                await going_back.go_back(world, scene.number, old, restarts_nodes=False)
+                while not scene._is_led():
+                    await asyncio.sleep(0.01)
+        scene.leader.partitions[scene.number].hurry(scene.timeline.position)
+        scene.reader = Reader(world)
+        await scene.until(scene.closes_at + 47_000)
+        await scene.end_with(1)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 1091, 1110])
+def test_a_log_goes_back_to_any_moment_while_the_others_restart_or_keep_running(seed):
+    simulate(seed, going_back.story)
+
+
+def test_a_home_that_ends_the_stripes_which_it_has_forgotten_is_caught():
+    def drops_events(seed):
+        """In some seeds the bug only stops the resize."""
+        try:
+            simulate(seed, going_back.story)
+        except Broken as error:
+            return str(error).startswith("P1: unarchived")
+        return False
+
+    with patch.object(survivors, "forgotten", lambda *_: ()):
+        assert any(map(drops_events, range(40)))

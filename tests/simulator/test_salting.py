@@ -46,9 +46,9 @@ def test_resends_count_once_while_the_salt_comes_in_under_faults_and_resizes():
 
 
 def test_an_id_that_was_made_to_collide_hides_no_other_advertisers_event():
-    def colliding(*texts, flag=None):
+    def colliding(*texts, flag=None, salt=b""):
         """Stands in for crafted ids: without a salt, equal ids have equal keys whatever their advertisers."""
-        return hash_keys(texts[-1], flag=flag)
+        return hash_keys(texts[-1], flag=flag) + hash_keys(texts[0], salt=salt) - hash_keys(texts[0])
 
     async def story(world):
         scene = Scene(world)

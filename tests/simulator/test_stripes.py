@@ -11,11 +11,13 @@ from kestrel.counting.epoch import Epoch, Exemption, Rules
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
+from kestrel.log.messages import Fitness
 from kestrel.partition.partition import EARLY_S, Partition
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
 from kestrel.stripes import gathering, recounting, reporting
 from kestrel.timeline import records
+from kestrel.timeline.stripes import Spread
 from kestrel.timeline.timeline import EFFECTS, Timeline
 from tests.simulator import custom_rule, lost_files, run, stripes
 from tests.simulator.analyst import BY_PUBLISHER, Analyst
@@ -29,7 +31,7 @@ from tests.simulator.test_named_failures import SEED, Scene
 PATIENCE_S = 40
 
 
-@pytest.mark.parametrize("seed", [0, 1, 8, 12, 25, 27, 412])
+@pytest.mark.parametrize("seed", [0, 1, 8, 12, 25, 27, 412, 21306, 21443])
 def test_the_promises_hold_while_partitions_are_spread_and_gathered(seed):
     seen = simulate(seed, spread=True).oracle.seen
     assert seen["gathered events"] and seen["Passed"] and seen["provisional"] and seen["amendment"]
@@ -68,7 +70,7 @@ def gathering_twice():
 
     def forgetful(timeline, record):
         if took_effect := gather(timeline, record):
-            for stripe, stretch in zip(timeline.spread.stripes, record.stretches, strict=True):
+            for (stripe, *_), stretch in zip(timeline.spread.seats(), record.stretches, strict=True):
                 stripe.gathered = stretch.after if stretch.events and timeline.position % 2 else stripe.gathered
         return took_effect
 
@@ -83,7 +85,7 @@ def opening_before_draining():
     drain, open_stripes = EFFECTS[records.Drained], EFFECTS[records.Opened]
 
     def hasty(timeline, record):
-        with patch.object(Timeline, "is_drained", True):
+        with patch.object(Spread, "has_stopped", True):
             return drain(timeline, record) and open_stripes(timeline, record)
 
     return patch.dict(EFFECTS, {records.Drained: hasty})
@@ -92,8 +94,8 @@ def opening_before_draining():
 def dropping_a_log_early():
     released_to = gathering.released_to
 
-    def generous(timeline, index):
-        return replace(released_to(timeline, index), through=timeline.spread.stripes[index].gathered)
+    def generous(timeline, seat):
+        return replace(released_to(timeline, seat), through=seat.stripe.gathered)
 
     return patch.object(gathering, "released_to", generous)
 
@@ -107,7 +109,7 @@ def an_as_of_that_ignores_the_stripes():
 
 
 def new_stripes_that_inherit_no_ids():
-    return patch("kestrel.stripes.warming.inherit_ids", lambda *_: None)
+    return patch("kestrel.stripes.loading.remember", lambda *_: None)
 
 
 def a_checkpoint_without_the_stripes_counts():
@@ -116,11 +118,11 @@ def a_checkpoint_without_the_stripes_counts():
 
 FIRST_SEED = {
     gathering_twice: 0,
-    closing_alone: 2,
+    closing_alone: 9,
     opening_before_draining: 2,
     dropping_a_log_early: 0,
     reading_without_a_round: 0,
-    an_as_of_that_ignores_the_stripes: 1,
+    an_as_of_that_ignores_the_stripes: 4,
     new_stripes_that_inherit_no_ids: 0,
     a_checkpoint_without_the_stripes_counts: 0,
 }
@@ -201,6 +203,8 @@ def test_an_epoch_with_its_own_identity_brings_the_partition_back_to_one_log():
             while scene.timeline.in_force.number < 2:
                 await asyncio.sleep(0.05)
         await scene.send("f1", "g3")
+        with pytest.raises(Conflict, match="its own `identity`"):
+            await call(world, "client", scene.leader.name, layouts.CheckSpreading(scene.number), 2)
         assert not scene.timeline.spread.stripes and scene.timeline.epoch_of(scene.minute).number == 2
         with patch.object(world.oracle, "answered"):  # It knows events only by their ids.
             assert (await scene.window())[2] == 3
@@ -408,7 +412,7 @@ def test_a_resize_waits_for_a_lost_archive_that_the_running_folds_do_without():
     simulate(SEED, story)
 
 
-def test_a_reader_of_old_records_waits_for_a_step_only_if_stripes_hold_late_events():
+def test_a_reader_of_old_records_waits_for_a_step_only_if_stripes_hold_late_events_of_its_hours():
     async def story(world):
         scene = SpreadScene(world)
         await scene.spread(1)
@@ -417,11 +421,13 @@ def test_a_reader_of_old_records_waits_for_a_step_only_if_stripes_hold_late_even
         await home.until(lambda: not scene.timeline.closings)
         async with home.stepping:
             await scene.window()
-            await asyncio.wait_for(home.archive_stripes(scene.timeline.position, scene.minute), 0.01)
+            await asyncio.wait_for(home.archive_stripes(scene.timeline.position, 0, scene.minute), 0.01)
             sending = asyncio.create_task(scene.sender.send([scene.event("late", world.start_ms - 120_000)]))
             await asyncio.sleep(0.5)
+            await asyncio.wait_for(home.archive_stripes(scene.timeline.position, 0, scene.minute - 60), 0.01)
             with pytest.raises(TimeoutError):
-                await asyncio.wait_for(home.archive_stripes(scene.timeline.position, scene.minute), 1)
+                minutes = scene.minute - 2, scene.minute - 1
+                await asyncio.wait_for(home.archive_stripes(scene.timeline.position, *minutes), 1)
         await sending
 
     simulate(SEED, story)
@@ -493,5 +499,20 @@ def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized)
         assert scene.timeline.spread.stripes[0].number != first
         await scene.send("a", "c", "g")
         await scene.end_with(4 if resized else 7)
+
+    simulate(SEED, story)
+
+
+def test_a_leader_that_was_suspended_while_a_closing_waited_is_not_taken_for_stuck():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(1)
+        log = scene.timeline.spread.stripes[0].number
+        async with scene.leader.partitions[scene.number].stepping:
+            await scene.until(scene.closes_at + 1000)
+            leader = world.processes[world.routes[log].leader]
+            assert leader.partitions[log].timeline.closings
+            world.monotonic_jumps_s[leader.name] = 300
+            assert leader.partitions[log]._fitness(leader.now()) is Fitness.FIT
 
     simulate(SEED, story)

@@ -29,6 +29,7 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
     for module, name, value in [
         (sharing, "BUSY_DAY_ROWS", 12),
         (block, "PAGE_KEYS", 3),
+        (block, "VIEW_PAGE_KEYS", 5),
         (block, "PAGE_ROWS", 7),
         (block, "ROLL_UP_GAIN", 1),
         (compaction, "SPLICE_ROWS", 8),

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from kestrel.archive.lists import read_list, write_list
+from kestrel.audit.comparison import Evidence, compare
 from kestrel.counting import lists, reference
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
@@ -14,6 +15,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.versions import version_of
 from kestrel.fastpath.state import State
 from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
+from kestrel.slowpath import step
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import visible
 from kestrel.timeline.lists import file_of
@@ -101,3 +103,18 @@ def test_blocks_merge_across_epochs_and_lists_expire_with_their_minutes(fed):
     world.settle()
     world.publish(Expire(world.timeline.expirable()))
     assert {file.name for file in world.files("list")} == world.timeline.in_force.list_files()
+
+
+def test_a_minute_that_steps_began_only_under_the_new_rules_is_not_counted_again(tmp_path, monkeypatch):
+    world, again, count_archive = World(tmp_path), [], step.count_archive
+    monkeypatch.setattr(step, "count_archive", lambda *job: again.append(job[-1][:2]) or count_archive(*job))
+    world.send(event("before", MIDNIGHT, publisher="p"))
+    world.settle()
+    world.enforce(Epoch(2, Rules(("p",))))
+    world.send(event("after", MIDNIGHT), event("next", MIDNIGHT + 1, publisher="p"))
+    for _ in range(5):
+        world.wait(1)
+        world.settle()
+    assert max(again) == (MIDNIGHT, MIDNIGHT + 1)
+    findings = compare(world.store, Evidence.of(world.timeline, None, MIDNIGHT, MIDNIGHT + 2))
+    assert (findings.events, findings.different) == (3, 0)

@@ -1,21 +1,24 @@
 """Compaction and replay plans, at sizes that only a catalog without files can reach in a test."""
 
 import random
-from itertools import count, pairwise
+from itertools import count, pairwise, product
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.archive import sharing
-from kestrel.counting.epoch import Rules
+from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Invalid
+from kestrel.files.drafts import staged_blocks
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS, Settings
-from kestrel.slowpath.compaction import plan_compaction
-from kestrel.slowpath.replay import TASK_RECORDS, plan_tasks
+from kestrel.slowpath import compaction
+from kestrel.slowpath.compaction import MANY_FILES, plan_compaction, plan_for_stripes
+from kestrel.slowpath.replay import LONG_TASK_RECORDS, TASK_RECORDS, plan_tasks
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Expire
 from kestrel.timeline.spans import Span, overwrite
+from kestrel.timeline.stripes import Stripe
 from kestrel.timeline.timeline import Timeline
 from tests.slowpath.world import MIDNIGHT, World, event
 
@@ -119,6 +122,14 @@ def test_tasks_tile_the_gaps_and_are_small(day_rows: int) -> None:
     assert plan_tasks(files, gaps, 100, 200) == gaps
 
 
+def test_a_task_with_sums_and_views_holds_no_more_rows_than_one_without() -> None:
+    days = range(MIDNIGHT, MIDNIGHT + 2 * DAY_MINUTES, DAY_MINUTES)
+    files = [FileRef(f"0/{at}", "archive", 1, b"", 20_000_000, at, at + DAY_MINUTES, 1, 100) for at in days]
+    epoch = Epoch(2, sums={"impression": "price"}, views={"geo": ("country",), "ads": ("creative",)})
+    tasks = plan_tasks(files, [(days.start, days.stop)], 0, 100, [(0, epoch)])
+    assert 6 * max(end - start for start, end in tasks) * 20_000_000 / DAY_MINUTES <= LONG_TASK_RECORDS * 1.01
+
+
 def test_expired_records_are_not_carried_into_merged_files(world: World) -> None:
     world.timeline.settings = replace(world.timeline.settings, retention_ms=90 * MINUTE_MS)
     for n in range(16):
@@ -159,3 +170,50 @@ def test_an_answer_past_the_limit_is_refused(world: World, monkeypatch: pytest.M
     assert len(world.read("a", [OLD, OLD + 1])[0].campaigns) == 3
     with pytest.raises(Invalid, match="one campaign"):
         world.read("a", [OLD, OLD + 2])
+
+
+def test_the_first_rounds_blocks_are_merged_before_the_switch_if_files_are_many(world, tiny_sizes, monkeypatch):
+    monkeypatch.setattr(compaction, "MANY_FILES", 0)
+    world.send(*(event(str(n), OLD + n % 80, publisher=f"p{n % 3}") for n in range(6000)))
+    world.wait(30)
+    world.settle()
+    world.compact()
+    world.begin(Rules(block_publishers=("p1",)), OLD)
+    world.stage(most_tasks=30)
+    before = len(staged_blocks(world.timeline))
+    assert world.compact() and len(staged_blocks(world.timeline)) < before / 2
+    world.check()
+    world.activate()
+    world.switch()
+    world.check()
+
+
+def full_archives(minutes: int, shares: int, listed: int) -> Timeline:
+    """Each share has filled an archive in each of the last minutes. Other files make up the number listed."""
+    timeline = Timeline(Settings(), exact_until=MIDNIGHT + minutes)
+    timeline.spread.stripes = [Stripe(1024 * (1 + share), 0) for share in range(shares)]
+    for minute, share, kind in product(range(MIDNIGHT, MIDNIGHT + minutes), range(shares), ("archive", "index")):
+        name = f"0/{minute}-{share}.{kind}"
+        timeline.files[name] = FileRef(name, kind, 10**9, b"", 29_000_000, minute, minute + 1, share=(share, shares))
+    other = FileRef("", "books", 1, b"", 1, 0, 1)
+    timeline.files |= {f"0/{number}": other for number in range(listed - len(timeline.files))}
+    return timeline
+
+
+def test_a_partition_with_very_many_files_has_its_stripes_join_their_full_archives_by_eight():
+    assert not plan_for_stripes(full_archives(300, 2, MANY_FILES))
+    timeline = full_archives(300, 2, 2 * MANY_FILES)
+    while jobs := plan_for_stripes(timeline):
+        for stripe, job in jobs.items():
+            assert {timeline.spread.keeper_of(file.share) for file in job.files} == {stripe}
+            inputs = [timeline.files.pop(file.name) for file in job.files]
+            assert [file.kind for file in inputs] == 8 * ["archive"] + 8 * ["index"]
+            for file in inputs[0], inputs[8]:
+                timeline.files[file.name] = replace(file, rows=8 * file.rows, size=8 * file.size, end=inputs[7].end)
+    left = [timeline.exact_until - file.end for file in timeline.select("archive") if not file.is_joined]
+    assert 60 < max(left) < 90 and not plan_compaction(timeline)
+
+
+@pytest.mark.parametrize("change", [{"level": levels.PREVIOUS}, {"exact_until": MIDNIGHT + 3 * DAY_MINUTES}])
+def test_no_archive_is_joined_during_an_upgrade_or_once_it_has_moved_away(change):
+    assert not plan_for_stripes(replace(full_archives(300, 2, 2 * MANY_FILES), **change))

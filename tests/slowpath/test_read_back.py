@@ -4,8 +4,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.archive import pages, splice
 from kestrel.archive import parquet as archive
-from kestrel.archive import splice
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
 from kestrel.errors import Unavailable
 from kestrel.slowpath import compaction
@@ -76,3 +76,18 @@ def test_a_joined_file_with_wrong_offsets_is_not_published(world: World, monkeyp
     monkeypatch.setattr(splice, "_shift", lambda *_: None)
     with pytest.raises(Unavailable, match="did not read back"):
         compaction.compact(world.store, compaction.Job(tuple(world.files("archive", "index")), 0, MIDNIGHT))
+
+
+def test_a_column_of_many_pages_is_compared_in_every_one(tmp_path) -> None:
+    texts = [None if n % 7 == 0 else f"{n:04}" * 1000 for n in range(1000)]
+    columns = {field.name: pa.nulls(1000, field.type) for field in SCHEMA if field.nullable}
+    columns |= {name: pa.array(["a"] * 1000).dictionary_encode() for name in ("type", "advertiser", "campaign")}
+    columns |= {"position": range(1000), "time": range(1000), "duplicate": [False] * 1000, "extra": texts}
+    with pa.OSFile(str(path := tmp_path / "archive"), "w") as file, archive.open_writer(file, 4000) as writer:
+        writer.write_table(pa.table(columns, schema=SCHEMA))
+        writer.add_key_value_metadata(archive.describe([archive.Group(1000, 0, False, 0, 1, 0, 999, "a", "a", 0)]))
+    reader = archive.GroupReader(path, 0)
+    assert len(list(pages.decode_pages(*reader.chunk("extra"), SCHEMA.field("extra"), 1000))) > 1
+    assert reader.holds("extra", pa.array(texts))
+    for other in [*texts[:-1], "x"], texts[:-1], [*texts, None], ["x", *texts[1:]]:
+        assert not reader.holds("extra", pa.array(other))

@@ -145,7 +145,9 @@ def test_a_replay_trusts_the_stored_duplicates_and_reads_no_ids(world: World, mo
     world.send(event("x", OLD, publisher="p", user="u"), event("x", OLD))
     world.settle()
     read, column = set(), GroupReader.column
-    monkeypatch.setattr(GroupReader, "column", lambda reader, name: read.add(name) or column(reader, name))
+    monkeypatch.setattr(
+        GroupReader, "column", lambda reader, name, rows=None: read.add(name) or column(reader, name, rows)
+    )
     world.replay(Rules(block_publishers=("p",), max_clicks_per_user=1), OLD)
     assert read == {"advertiser", "campaign", "publisher", "duplicate"}
 

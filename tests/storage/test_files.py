@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Invalid, Unavailable
-from kestrel.files import files, garbage
+from kestrel.errors import Invalid, NotLeader, Unavailable
+from kestrel.files import catalog, copying, files, garbage, targets
 from kestrel.files import holdings as duties
 from kestrel.files import replicator as replicator
 from kestrel.files.transfer import Urgency
@@ -32,7 +32,9 @@ async def rig(tmp_path, monkeypatch):
     """Everything runs quickly, apart from garbage collection, whose rounds the tests make themselves."""
     for name in "TICK_S", "HEALTH_S", "CALL_REPLICA_S", "CALL_HOLDER_S", "RETRY_S", "REVIEW_S":
         monkeypatch.setattr(replicator, name, 0.02)
-    monkeypatch.setattr(replicator, "SETTLE_S", 0)
+    for name in "TICK_S", "RETRY_S":
+        monkeypatch.setattr(copying, name, 0.02)
+    monkeypatch.setattr(targets, "SETTLE_S", 0)
     monkeypatch.setattr(duties, "REPAIR_RETRY_S", 0.02)
     monkeypatch.setattr(duties, "SCRUB_REST_S", 0.05)
     monkeypatch.setattr(files, "ROUND_S", 3600)
@@ -146,6 +148,15 @@ async def test_a_steps_small_files_are_sent_along_and_only_its_large_one_is_pull
     await until(lambda: [rig.copies(ref) for ref in (large, *small)] == ["ac", "abc", "abc"])
     released.set()
     assert (await publishing).holders == ("a", "b", "c") and rig.copies(large) == "abc"
+
+
+async def test_damage_that_two_checks_find_at_once_counts_once(rig):
+    ref = await rig.publish(rig.write(), rig.write())
+    await told(rig, "abc", ref)
+    flip(rig.path("b", ref), 0)
+    holdings = rig.nodes["b"].files.holdings
+    assert not all(await asyncio.gather(holdings.check(ref), holdings.check(ref)))
+    assert holdings.damaged == 1
 
 
 @pytest.mark.parametrize("size", [copies.CHUNK_BYTES + 1, copies.CHECKED_BYTES, 2 * copies.CHECKED_BYTES + 1])
@@ -305,7 +316,7 @@ async def test_a_gone_holders_copies_stay_missing_while_the_files_are_reviewed(r
     with monkeypatch.context() as endless_review:
         endless_review.setattr(replicator, "_EXAMINED_BETWEEN_PAUSES", 0)
         rig.states["c"] = "gone"
-        await until(lambda: "c" in rig.nodes["a"].files.replicators[0]._gone)
+        await until(lambda: "c" in rig.nodes["a"].files.replicators[0]._targets.gone)
         await rig.stop("b")
         await until(lambda: catalog.holders["b"].silent)
         await rig.start("b")
@@ -520,3 +531,88 @@ async def test_a_stripes_run_of_ids_is_kept_until_the_timeline_drops_it(rig):
     rig.timeline.spread.runs = []
     await rounds(rig, "a", garbage.READER_ROUNDS)
     assert rig.copies(ref) == ""
+
+
+async def test_a_spread_partitions_hours_move_to_different_nodes_at_once(rig, monkeypatch):
+    async def homes(partition, periods):
+        return {period: tuple("def" if period % 2 else "bcg") for period in periods}
+
+    monkeypatch.setattr(rig, "homes", homes)
+    released = hold_downloads(rig, "g", monkeypatch), hold_downloads(rig, "f", monkeypatch)
+    monkeypatch.setattr(copying, "BATCH_FILES", 1)
+    early, late, joined_index, index = (
+        replace(ref := rig.write(kind, TODAY - 5), end=ref.end + 60 * hour, share=(0, 2), rows=rows)
+        for kind, hour, rows in [("archive", 0, 1), ("archive", 1, 1), ("index", 0, 2**28), ("index", 0, 1)]
+    )
+    await rig.publish(early, late, joined_index, index)
+    replicating = rig.nodes["a"].files.replicators[0]
+    await until(lambda: all(map(replicating._copier.is_giving_to, "fg")))
+    for each in released:
+        each.set()
+    await until(lambda: [*map(rig.holders, (early, late, joined_index, index))] == ["def", "bcg", "def", "abc"])
+
+
+async def test_a_quiet_review_looks_at_a_bounded_number_of_files_and_gets_round_to_all(rig, monkeypatch):
+    monkeypatch.setattr(replicator, "REVIEWED_FILES", 1)
+    refs = [rig.write(day=TODAY - day) for day in range(8)]
+    await rig.publish(*refs)
+    await told(rig, "abc", refs[-1])
+    await until(lambda: not rig.nodes["a"].files.replicators[0]._catalog.changed)
+    replicating, reviews = rig.nodes["a"].files.replicators[0], []
+    ask_homes, examine = replicating._targets.ask_homes, replicating._examine
+    monkeypatch.setattr(replicating._targets, "ask_homes", lambda staying: reviews.append(None) or ask_homes(staying))
+    monkeypatch.setattr(replicating, "_examine", lambda name: (reviews.append(name), examine(name)))
+    await until(lambda: {*reviews} >= {ref.name for ref in refs} and reviews.count(None) > 16)
+    assert len(reviews) < 2 * reviews.count(None) + 10
+
+
+async def test_a_takeover_makes_no_holder_unhealthy_while_its_long_list_arrives(rig, monkeypatch):
+    refs = [rig.write() for _ in range(4)]
+    await rig.publish(*refs)
+    holdings = rig.nodes["b"].files.holdings
+    await until(lambda: 0 in holdings.of and holdings.of[0].whole and len(holdings.of[0].refs) == 4)
+    await holdings._assign(duties.Assign(0, 0, 1, [], [], more=True))
+    assert not holdings.of[0].whole and holdings.of[0].is_known
+    await holdings._assign(duties.Assign(0, 1, 2, [replace(refs[0], name="0/gone")], [], more=True))
+    await holdings._assign(duties.Assign(0, 0, 1, [], [], more=True))
+    assert not holdings.of[0].is_known
+
+
+async def test_a_former_leader_stops_sending_its_long_list_to_a_node_that_enrols(rig, monkeypatch):
+    """Its list and the new leader's would keep replacing each other, and the node would never be ready."""
+    monkeypatch.setattr(catalog, "_FILES_IN_ASSIGN", 1)
+    await rig.publish(*(rig.write() for _ in range(40)))
+    former, holdings = rig.nodes["a"].files.replicators[0], rig.nodes["b"].files.holdings
+    await until(lambda: 0 in holdings.of and len(holdings.of[0].refs) == 40)
+    del holdings.of[0]
+    enrolling = asyncio.create_task(former.enrol("b", None))
+    await rig.take_over()
+    with pytest.raises(NotLeader):
+        await asyncio.wait_for(enrolling, 20)
+    await until(lambda: 0 in holdings.of and holdings.of[0].whole and not rig.shortfall.unconfirmed)
+
+
+@pytest.mark.parametrize(("log", "warming_s", "kept"), [(1024, 100, True), (1024, 1000, False), (1, 100, False)])
+async def test_retired_files_stay_for_a_fold_that_is_built_slowly_but_not_for_ever(rig, log, warming_s, kept):
+    old = await rig.publish(rig.write())
+    await told(rig, "b", old)  # Or else the next wait could end before b has heard of the file at all.
+    (new,) = await rig.nodes["a"].files.spread([rig.write()], "abc")
+    await rig.propose(Rewrite((old.name,), (new,)))
+    await told(rig, "b", old, held=False)
+    rig.nodes["b"].partitions[log] = SimpleNamespace(warming_s=warming_s)
+    await rounds(rig, "b", garbage.READER_ROUNDS + 1)
+    assert ("b" in rig.copies(old)) == kept
+
+
+async def test_a_repeated_census_joins_a_long_look_and_a_new_question_does_not(rig, monkeypatch):
+    """A caller waits only ten seconds, and listing a large bucket takes longer."""
+    await rig.publish(rig.write())
+    replicating, listed, looks = rig.nodes["a"].files.replicators[0], asyncio.Event(), []
+    monkeypatch.setattr(replicating.objects, "recount", lambda: looks.append(None) or listed.wait())
+    censuses = []
+    for within_s in 0, 10, 20, 0, None:
+        censuses.append(asyncio.create_task(replicating.census(within_s)))
+        await asyncio.sleep(0.01)
+    assert len(looks) == 3
+    listed.set()
+    assert not any(each.missing for each in await asyncio.gather(*censuses))

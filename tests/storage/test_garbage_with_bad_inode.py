@@ -14,7 +14,7 @@ async def test_other_garbage_is_deleted_beside_a_bad_inode(tmp_path):
     (folder := tmp_path / "0").mkdir()
     (folder / "bad").symlink_to("bad")
     (folder / "obsolete").touch()
-    node = SimpleNamespace(name="n0", leaders=SimpleNamespace(call=retire_all))
+    node = SimpleNamespace(partitions={}, name="n0", leaders=SimpleNamespace(call=retire_all))
     collector = Collector(node, Copies(FileStore(tmp_path)), None)
     for _ in range(READER_ROUNDS):
         await collector.collect(0, ["0/bad", "0/obsolete"])

@@ -1,5 +1,6 @@
 """A node's folder keeps its place through all that leaves it whole, and a copy of it gets another."""
 
+import os
 import shutil
 import time
 
@@ -57,3 +58,16 @@ def test_a_folder_keeps_the_place_that_0_4_gave_it_through_a_new_identity_and_ne
     for each in config.dir.rglob("*"):
         each.chmod(0o750)
     assert identity.place(config) == of_0_4
+
+
+def test_a_fresh_copy_keeps_its_place_through_a_power_cut(config, births, tmp_path, monkeypatch):
+    identity.place(config)
+    copy, synced = replace(config, dir=shutil.copytree(config.dir, tmp_path / "copy")), set()
+    time.sleep(FILE_CLOCK_TICK_S)
+    shutil.copy(config.dir / "identity", tmp_path / "later").replace(copy.dir / "identity")
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    name, place = identity.read_folder(copy.dir), identity.place(copy)
+    for path in copy.dir / "identity", copy.dir / "place":
+        if path.stat().st_ino not in synced:
+            path.write_bytes(b"")
+    assert (identity.read_folder(copy.dir), identity.place(copy)) == (name, place)

@@ -134,6 +134,19 @@ async def test_all_that_lies_beyond_a_hole_outlasts_restarts(stored, monkeypatch
     assert stored.is_whole()
 
 
+@pytest.mark.parametrize("restarts", [0, 2])
+async def test_a_new_term_keeps_as_much_of_the_remnant_as_it_shares(stored, restarts):
+    stored.flip(3)
+    stored.log.cut_damaged()
+    stored.log.adopt(2, 30)
+    await settle(stored.wal)
+    for _ in range(restarts):
+        stored.reopen()
+    stored.log.append(ENTRIES[2])
+    stored.log.salvage()
+    assert stored.log.read(1, 2**20) == ENTRIES[:30]
+
+
 @pytest.mark.parametrize("end", [lambda log: log.adopt(2, log.last), lambda log: log.clear_damage()])
 async def test_the_remnant_goes_once_the_log_is_whole_or_the_term_has_ended(stored, end):
     stored.flip(3)

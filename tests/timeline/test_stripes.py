@@ -4,12 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel import levels
+from kestrel.cluster import layouts
 from kestrel.counting.epoch import Epoch
 from kestrel.errors import Conflict, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.partition import receipts
 from kestrel.partition.submit import Archived
-from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
+from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
 from kestrel.timeline import records
 from kestrel.timeline.stripes import Stretch
 from kestrel.timeline.timeline import Timeline
@@ -28,9 +29,10 @@ class Home:
     def gathered(self, events=0, **fields):
         spread = self.timeline.spread
         fields["barrier"] = spread.announced.position if spread.announced else 0
+        added = [(seat.stripe, 0 if seat.is_retiring else events) for seat in spread.seats()]
         stretches = (
-            Stretch(each.number, each.gathered, max(each.planned, each.gathered) + events, events, **fields)
-            for each in spread.stripes
+            Stretch(each.number, each.gathered, max(each.planned, each.gathered) + count, count, **fields)
+            for each, count in added
         )
         return records.Gathered(self.timeline.counting_basis(), tuple(stretches), self.time, b"", b"")
 
@@ -40,11 +42,21 @@ class Home:
     def pass_barrier(self):
         assert self.write(records.Announced()) and self.gather() and self.write(records.Passed())
 
+    def cut_over(self, through, until=0):
+        timeline = self.timeline
+        until = until or timeline.exact_until
+        return self.write(records.Cutover(timeline.archived, through, self.time, until, timeline.switched))
+
     def step(self):
         timeline = self.timeline
-        closing = timeline.closings[0] if timeline.closings else None
-        through, until = (closing.through, closing.until) if closing else (timeline.position, timeline.exact_until)
-        assert self.write(records.Cutover(timeline.archived, through, self.time, until, timeline.switched))
+        through = min(timeline.position, timeline.spread.archiving.until)
+        closing = next((each for each in timeline.closings if each.through <= through), None)
+        assert self.cut_over(closing.through, closing.until) if closing else self.cut_over(through)
+
+    def resize(self, *stripes):
+        assert self.write(self.drain(*stripes))
+        while self.timeline.spread.retiring:
+            self.step()
 
     def drain(self, *stripes):
         assert self.write(records.Planned(stripes))
@@ -52,15 +64,13 @@ class Home:
         assert self.write(records.Drained(plan))
         if self.timeline.spread.stripes:
             self.pass_barrier()
-        while self.timeline.closings or self.timeline.spread.rounds:
-            self.step()
         return records.Opened(plan)
 
 
 @pytest.fixture
 def home():
     home = Home()
-    assert home.write(home.drain(1024))
+    home.resize(1024)
     return home
 
 
@@ -71,6 +81,40 @@ def test_stripes_that_open_after_a_closing_fell_due_begin_with_that_window_open(
     assert home.timeline.spread.barrier.closed_until == home.timeline.closed_until == 1000
     home.pass_barrier()
     assert home.timeline.closed_until == 1001
+
+
+def test_replaced_stripes_end_in_order_and_only_once_their_events_are_archived(home):
+    spread = home.timeline.spread
+    for stripes in (2048, 3072), (4096,):
+        assert home.gather(5) and home.write(home.drain(*stripes))
+    assert home.gather(5)
+    for era in list(spread.retiring):
+        receipt = Archived(number := era.stripes[-1].number, era.stripes[-1].gathered)
+        assert not layouts.of_timeline(home.timeline).has_ended(number)
+        assert receipts.archived(home.timeline, receipt) < receipt.position
+        assert not home.cut_over(era.until + 1) and home.cut_over(era.until)
+        assert layouts.of_timeline(home.timeline).has_ended(number)
+        assert receipts.archived(home.timeline, receipt) == receipt.position
+    assert spread.stripes[0].archived == 0
+
+
+def test_a_home_takes_impressions_again_only_once_no_stripe_holds_any(home):
+    assert home.gather(5) and home.write(home.drain(2048)) and home.gather(5)
+    opened = home.drain()
+    for _ in range(2):
+        assert not home.write(opened)
+        home.step()
+    assert home.write(opened)
+
+
+def test_a_restore_gives_up_what_retiring_stripes_hold(home):
+    assert home.gather(5)
+    receipt, restored = Archived(1024, home.timeline.spread.stripes[0].gathered), Home()
+    assert home.write(home.drain(2048))
+    assert restored.write(records.Restore(home.timeline.snapshot().state), 10**9)
+    assert not restored.timeline.spread.seats()
+    with pytest.raises(Conflict, match="send them again"):
+        receipts.archived(restored.timeline, receipt)
 
 
 def test_a_round_is_void_if_it_is_repeated_or_was_counted_before_the_rules_changed(home):
@@ -116,10 +160,22 @@ def test_a_restore_ends_the_stripes_and_only_archived_receipts_outlive_it(home):
     assert not restored.timeline.spread.stripes
     with pytest.raises(Unavailable, match="counted again"):
         restored.timeline.check_counted(1000, 1001)
-    assert restored.write(restored.drain(2048)) and restored.gather(50)
+    restored.resize(2048)
+    assert restored.gather(50)
     restored.step()
     assert receipts.archived(restored.timeline, Archived(1024, stripe.archived)) == stripe.archived
     # The backed-up cluster may have gone on to use the number 2048 too.
     for lost in Archived(1024, stripe.gathered), Archived(2048, home.timeline.position + 20):
         with pytest.raises(Conflict, match="send them again"):
             receipts.archived(restored.timeline, lost)
+
+
+def test_settings_that_change_while_stripes_stop_count_from_the_opening(home):
+    assert home.write(records.Planned((2048,)))
+    plan = home.timeline.position
+    assert home.write(records.Drained(plan)) and home.write(records.Announced())
+    assert home.write(records.Configure(Change(1, 0, 5 * MINUTE_MS, 0)))
+    assert home.gather(events=3)
+    under_old_settings = home.timeline.position
+    assert home.write(records.Passed()) and home.write(records.Opened(plan))
+    assert home.timeline.configured > under_old_settings

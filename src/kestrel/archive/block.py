@@ -18,11 +18,11 @@ from kestrel.archive import _kernels
 from kestrel.archive.compression import zstd
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
 from kestrel.archive.recent import Recent
-from kestrel.archive.series import SEPARATOR, Integers, Series, in_space, run_starts
+from kestrel.archive.series import ALL_KEYS, SEPARATOR, Integers, Series, in_space, run_starts
 from kestrel.counting.spaces import CAMPAIGNS, MARK, Space, split_space
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.store import FileStore
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import VIEWS_SUFFIX, FileRef
 
 MAGIC = b"KBLK"
 FORMAT = 2
@@ -30,6 +30,8 @@ FORMAT = 2
 SPACES_FORMAT = 3
 """Format 2, with rows of added types, sums or views."""
 PAGE_KEYS = 96
+VIEW_PAGE_KEYS = 512
+"""A view is read for a whole advertiser at a time, and its keys are most of a block's."""
 PAGE_ROWS = 8192
 ROLL_UPS = (15, 60, DAY_MINUTES)
 """In minutes. Every time zone's hours and days begin on a multiple of 15."""
@@ -42,8 +44,11 @@ Kind = Literal["counts", "marks"]
 """Counts are the four counts of a campaign. Marks are the (version, through) of an advertiser's last amendment."""
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
-_BATCH_PAGES = 32
+_BATCH_PAGES, _BATCH_ROWS = 32, 2**22
+_TYPES_KEYS = MARK + b"/", MARK + b"0"
+"""Those of all campaigns' added and summed types."""
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
+_CODES: dict[int, Literal["B", "H", "I"]] = {1: "B", 2: "H", 4: "I"}
 _EXTENT = struct.Struct("<qqq")
 
 
@@ -82,9 +87,13 @@ def write_block(
     contents: Mapping[Kind, Iterable[Series]],
     level: int = 0,
     totals_by_minute: bool = False,
+    only_views: bool = False,
 ) -> tuple[FileRef, ...]:
-    """Each kind's pieces come in key order and share no key. Gives no file if they are all empty."""
-    name, path = store.new(partition, ".block")
+    """Each kind's pieces come in key order and share no key. Gives no file if they are all empty.
+
+    If it has campaigns, its `rows` are only their basic ones. So sums and views don't change which blocks are merged.
+    """
+    name, path = store.new(partition, VIEWS_SUFFIX if only_views else ".block")
     header: _Header = {}
     rows, start, end, format = 0, END_OF_TIME, 0, FORMAT
     with FrameWriter(path) as file:
@@ -92,21 +101,22 @@ def write_block(
         for kind, pieces in contents.items():
             sections: dict[int, _Section] = {}
             for piece in filter(len, pieces):
-                rows += len(piece)
+                rows += len(piece) if only_views else int(piece.key.searchsorted(bisect_left(piece.keys, MARK)))
                 format = SPACES_FORMAT if piece.keys[-1] > MARK else format
                 start, end = min(start, int(piece.minute.min())), max(end, int(piece.minute.max()) + 1)
                 _write_piece(file, sections, piece, COMBINE[kind])
-                for each in totals.values() if kind == "counts" else ():
-                    each.add(piece)
+                for own in filter(len, map(piece.within, (ALL_KEYS, _TYPES_KEYS))) if kind == "counts" else ():
+                    for each in totals.values():
+                        each.add(own)
             if sections:
                 header[kind] = _write_sections(file, sections)
         if "counts" in header:
             header["totals"] = _write_sections(file, {step: each.finish() for step, each in totals.items()})
         file.finish(msgspec.msgpack.encode(header), MAGIC, format)
-    if not rows:
+    if not end:
         path.unlink()
         return ()
-    return (store.seal(name, "block", rows, start, end, epoch=epoch, level=level),)
+    return (store.seal(name, "block", max(1, rows), start, end, epoch=epoch, level=level),)
 
 
 def _write_sections(file: FrameWriter, sections: dict[int, _Section]) -> dict[int, Extent]:
@@ -150,9 +160,11 @@ def _write_piece(file: FrameWriter, sections: dict[int, _Section], piece: Series
 
 def _write_pages(file: FrameWriter, section: _Section, series: Series, most_keys: int = 0) -> None:
     starts = np.append(run_starts(series.key), len(series))
-    key_rows, cuts, most_keys = starts.tolist(), [0], most_keys or PAGE_KEYS
+    key_rows, cuts = starts.tolist(), [0]
     while (low := cuts[-1]) < len(series.keys):
-        cuts.append(min(low + most_keys, len(series.keys), bisect_left(key_rows, key_rows[low] + PAGE_ROWS)))
+        is_view = series.keys[low] > MARK and split_space(series.keys[low])[0].view
+        room = most_keys or (VIEW_PAGE_KEYS if is_view else PAGE_KEYS)
+        cuts.append(min(low + room, len(series.keys), bisect_left(key_rows, key_rows[low] + PAGE_ROWS)))
     rows, first = starts.take(cuts), int(series.minute.min())
     columns = [_pack(series.minute, rows, first), *(_pack(column, rows) for column in series.values)]
     for (low, high), lengths, minutes, *values in zip(
@@ -168,10 +180,6 @@ def _pack(values: Integers, cuts: NDArray[np.int64], base: int = 0) -> list[byte
     return _kernels.narrow(np.ascontiguousarray(values), values.dtype == np.int64, base, cuts)
 
 
-def _unpack(data: bytes, count: int) -> NDArray[np.unsignedinteger]:
-    return np.frombuffer(data, _WIDTHS[len(data) // count])
-
-
 @lru_cache(maxsize=8192)
 def _header(path: Path) -> _Header:
     with FrameReader(path) as file:
@@ -181,9 +189,9 @@ def _header(path: Path) -> _Header:
 @lru_cache(maxsize=8192)
 def spaces_in(path: Path) -> tuple[Space, ...]:
     """Those in which the block has counts, besides `CAMPAIGNS`."""
-    if not (steps := _header(path).get("totals")):
+    if not (steps := _header(path).get("counts")):
         return ()
-    section, spaces, low = _section(path, steps[WHOLE]), list[Space](), MARK
+    section, spaces, low = _section(path, steps[max(steps)]), list[Space](), MARK
     while (number := bisect_left(section.last_keys, low)) < len(section.last_keys):
         with FrameReader(path) as file:
             keys = _read_page(file, section, number).keys
@@ -256,13 +264,14 @@ def read_batches(
 ) -> Iterator[Series]:
     """`read_range` of the counts within a range of keys, or of `only` some sorted ones, many pages at a time."""
     begin, end, step = _cut(path, ref, "counts", edges)
+    first = ref.start - ref.start % step
     if only is None:
         pages = _pages(path, ref, "counts", step, *keys)
+        batches: Iterator[Series] = map(_rows_of, iter(lambda: list(islice(pages, _BATCH_PAGES)), []))
     else:
-        pages = _pages_of(path, step, [key for key in only if keys[0] <= key < keys[1]])
-    first = ref.start - ref.start % step
-    while batch := list(islice(pages, _BATCH_PAGES)):
-        rows = _rows_of(batch)
+        most_keys = max(_BATCH_PAGES, _BATCH_ROWS // ((ref.end - first) // step + 1))
+        batches = _batches_of(path, step, [key for key in only if keys[0] <= key < keys[1]], most_keys)
+    for rows in batches:
         if len(rows) > ref.end - first:
             window = edges[begin:end].searchsorted(np.arange(first, ref.end), "right").take(rows.minute - first)
         else:
@@ -295,8 +304,21 @@ def read_totals(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, by
             yield rows.by_advertiser(minutes=False)
 
 
+def _batches_of(path: Path, step: int, keys: list[bytes], most_keys: int) -> Iterator[Series]:
+    """It unpacks the rows between two wanted keys and drops them, which is quicker than unpacking each key apart."""
+    pages, wanted = _pages_of(path, step, keys), set(keys)
+    while each := next(pages, None):
+        batch, size = [each], each[2] - each[1]
+        while size < most_keys and (each := next(pages, None)):
+            batch.append(each)
+            size += each[2] - each[1]
+        rows = _rows_of(batch)
+        is_wanted = np.fromiter(map(wanted.__contains__, rows.keys), np.bool_, size)
+        yield rows if is_wanted.all() else rows.take(np.flatnonzero(is_wanted.take(rows.key)))
+
+
 def _pages_of(path: Path, step: int, keys: list[bytes]) -> Iterator[tuple[_Page, int, int]]:
-    """Each key's page, with the key's place in it."""
+    """Each page that has any of the keys, with the range of its keys from the first of those to the last."""
     if not (keys and (steps := _header(path).get("counts"))):
         return
     section = _section(path, steps[step])
@@ -304,9 +326,8 @@ def _pages_of(path: Path, step: int, keys: list[bytes]) -> Iterator[tuple[_Page,
         for number, some in groupby(keys, partial(bisect_left, section.last_keys)):
             if number < len(section.last_keys):
                 page = _read_page(file, section, number)
-                for key in some:
-                    if page.keys[place := bisect_left(page.keys, key)] == key:
-                        yield page, place, place + 1
+                if places := [place for key in some if page.keys[place := bisect_left(page.keys, key)] == key]:
+                    yield page, places[0], places[-1] + 1
 
 
 def _read_page(file: FrameReader, section: _Section, number: int) -> _Page:
@@ -372,8 +393,8 @@ def _span(page: _Page, first: int, last: int) -> tuple[int, int, int]:
     """Its rows, and the range of them that a range of its keys has."""
     if last - first == len(page.keys):
         return page.rows, 0, page.rows
-    lengths = _unpack(page.lengths, len(page.keys))
-    return page.rows, int(lengths[:first].sum()), int(lengths[:last].sum())
+    lengths = memoryview(page.lengths).cast(_CODES[len(page.lengths) // len(page.keys)])
+    return page.rows, (begin := sum(lengths[:first])), begin + sum(lengths[first:last])
 
 
 def _join(pieces: list[tuple[bytes, int, int, int]], out: Integers) -> None:

@@ -1,7 +1,6 @@
 """The index file: a Bloom filter of each row group's id keys, so that a late record need not read any ids."""
 
 from collections.abc import Sequence
-from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -9,6 +8,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from kestrel.archive import _kernels
+from kestrel.archive.footers import Footers
 from kestrel.archive.frames import CHECKSUM_BYTES, FrameReader, FrameWriter
 from kestrel.archive.parquet import Group
 from kestrel.archive.series import Integers
@@ -71,11 +71,13 @@ def finish_index(file: FrameWriter, filters: Sequence[Filter]) -> None:
     file.finish(msgspec.msgpack.encode(trimmed(filters)), MAGIC, FORMAT)
 
 
-@lru_cache(maxsize=1024)
-def filters_of(path: Source) -> list[Filter]:
+def _read_filters(path: Source) -> list[Filter]:
     """In the order of the archive's row groups."""
     with FrameReader(path) as file:
         return msgspec.msgpack.decode(file.header(MAGIC, FORMAT), type=list[Filter])
+
+
+filters_of = Footers(_read_filters, len)
 
 
 def probed_ranges(file: Remote, each: Filter, keys: Keys) -> list[Range]:

@@ -1,17 +1,20 @@
 """Arranges records into row groups, and writes them as an archive with its index."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import pairwise, starmap
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from kestrel.archive import index
+from kestrel.archive import copied, index
 from kestrel.archive.frames import FrameWriter
-from kestrel.archive.parquet import Group, describe, open_writer, read_back
+from kestrel.archive.parquet import Group, GroupReader, describe, open_writer, read_back
 from kestrel.archive.records import Records
 from kestrel.archive.schema import whole
-from kestrel.archive.series import Integers, sort_order
+from kestrel.archive.series import Integers, group_rows, sort_order
+from kestrel.counting.extras import Extras
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.storage.writeback import Writeback
@@ -23,6 +26,8 @@ BAND_ROWS = 2**15
 """A minute with this many impressions, or clicks, has row groups to itself. Quieter minutes share them."""
 SHARED_BAND_ROWS = 2**19
 """Quiet minutes are sorted by advertiser this many at a time, so that a campaign is named in few row groups."""
+LEAST_COPIED_BYTES = 2 * 1024 * 1024
+"""A minute's pages are worth a row group if they hold this much."""
 
 
 def write_archive(
@@ -37,8 +42,9 @@ def write_archive(
 ) -> tuple[FileRef, FileRef]:
     """Writes some of the records, given as indexes in log order. After their `last_use`, they are gone."""
     name, path = store.new(partition, ".parquet")
-    order, cuts = _arrange(records, rows)
-    records, filters, tables = records.take(order, last_use), [], []
+    order, cuts, paged = _arrange_with_pages(records, rows)
+    pages = {page for group in paged for page in group}
+    records, filters, tables, chunks = records.take(order, last_use, pages), [], [], {}
     record_bytes = records.size // len(records)
     with (
         pa.OSFile(str(path), "w") as file,
@@ -46,36 +52,42 @@ def write_archive(
         FrameWriter(store.path(index.index_name(name))) as index_file,
     ):
         writeback = Writeback(file.fileno())
-        for members in starmap(slice, pairwise(cuts)):
+        for number, members in enumerate(starmap(slice, pairwise(cuts))):
             table, time, position = records.stored(members), records.time[members], records.position[members]
             writer.write_table(table)
+            if own := paged[number] if number < len(paged) else []:
+                chunks[number] = copied.CopiedChunk(file, own)
             writeback.reach(file.tell())
             tables.append(table)
+            advertisers = pc.min_max(whole(table["advertiser"]).dictionary).as_py()
             group = Group(
                 rows=len(table),
-                size=table.nbytes,
+                size=table.nbytes + sum(page.size for page in own),
                 clicks=bool(records.click[members.start]),
                 start=int(time.min()) // MINUTE_MS,
                 end=int(time.max()) // MINUTE_MS + 1,
                 first=int(position.min()),
                 last=int(position.max()),
-                lowest_advertiser=table["advertiser"][0].as_py(),
-                highest_advertiser=table["advertiser"][-1].as_py(),
+                lowest_advertiser=advertisers["min"],
+                highest_advertiser=advertisers["max"],
                 definition=definition,
                 added_types=records.types(members) is not None,
+                in_log_order=bool(own),
             )
             filters.append(index.write_filter(index_file, group, records.keys[members], filter_bits))
         groups = [each.group for each in filters]
-        writer.add_key_value_metadata(describe(groups))
+        writer.add_key_value_metadata(describe(groups) | copied.describe(chunks.values()))
         index.finish_index(index_file, filters)
-    read_back(path, groups, lambda number, reader, column: _same(reader.column(column), whole(tables[number][column])))
+    if chunks:
+        copied.point_footer_at(path, chunks)
+
+    def is_right(number: int, reader: GroupReader, column: str) -> bool:
+        if column == copied.COLUMN and number in chunks:
+            return chunks[number].reads_back(reader)
+        return reader.holds(column, whole(tables[number][column]))
+
+    read_back(path, groups, is_right)
     return seal_archive(store, name, groups, level)
-
-
-def _same(read: pa.Array, written: pa.Array) -> bool:
-    """Arrow stores a dictionary as it is given, so the quick test nearly always settles it."""
-    coded = isinstance(written, pa.DictionaryArray)
-    return bool(read.equals(written) or (coded and read.dictionary_decode().equals(written.dictionary_decode())))
 
 
 def seal_archive(store: FileStore, name: str, groups: Sequence[Group], level: int) -> tuple[FileRef, FileRef]:
@@ -83,6 +95,36 @@ def seal_archive(store: FileStore, name: str, groups: Sequence[Group], level: in
     fields = {"first": min(g.first for g in groups), "last": max(g.last for g in groups), "level": level}
     archive = store.seal(name, "archive", *extent, **fields)
     return archive, store.seal(index.index_name(name), "index", *extent, **fields)
+
+
+def _arrange_with_pages(records: Records, rows: Integers) -> tuple[Integers, list[int], list[list[Extras]]]:
+    """`_arrange`, after row groups that keep the order of the records' pages. Also gives each such group's pages."""
+    if not records.pages:
+        return *_arrange(records, rows), []
+    left, by_minute, paged = np.zeros(len(records), np.bool_), defaultdict(list), []
+    left[rows] = True
+    for page in records.pages:
+        if np.count_nonzero(left[page.rows]) == len(page.rows):
+            by_minute[records.minute[page.rows[0]]].append(page)
+    for pages in by_minute.values():
+        if sum(page.size for page in pages) >= LEAST_COPIED_BYTES:
+            paged += _divide(pages)
+    order, cuts = [np.concatenate([page.rows for page in group]) for group in paged], [0]
+    for members in order:
+        left[members] = False
+        cuts.append(cuts[-1] + len(members))
+    if left.any():
+        members, later = _arrange(records, rows[left.take(rows)])
+        order.append(members)
+        cuts += [cuts[-1] + cut for cut in later[1:]]
+    return np.concatenate(order), cuts, paged
+
+
+def _divide(pages: list[Extras]) -> list[list[Extras]]:
+    """Into row groups of about one size. Each is over the limits by less than its last page."""
+    shares = np.array([max(page.size / GROUP_BYTES, len(page.rows) / GROUP_ROWS) for page in pages])
+    numbers = (shares.cumsum() - shares) * np.ceil(shares.sum()) / shares.sum()
+    return [[pages[at] for at in some] for _, some in group_rows(numbers.astype(np.int64))]
 
 
 def _arrange(records: Records, rows: Integers) -> tuple[Integers, list[int]]:

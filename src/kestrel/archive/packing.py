@@ -19,6 +19,13 @@ def unpack(packed: bytes | memoryview) -> pa.Table:
     return pa.ipc.open_stream(packed, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
 
 
+def trim(table: pa.Table) -> pa.Table:
+    """A few rows of a large table, without the names that only its other rows have."""
+    for place, name in enumerate(("advertiser", "campaign")):
+        table = table.set_column(place, name, table[name].combine_chunks().dictionary_decode().dictionary_encode())
+    return table
+
+
 def export(counter: Counter) -> bytes:
     """Empty if it has no counts."""
     table = counter.table(dictionaries=True)

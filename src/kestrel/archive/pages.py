@@ -14,19 +14,22 @@ import pyarrow as pa
 from numpy.typing import NDArray
 from zstandard import ZstdError
 
-from kestrel.archive import _kernels
+from kestrel.archive import _kernels, thrift
 from kestrel.archive.compression import zstd
-from kestrel.archive.thrift import TRUE, Fields
+from kestrel.archive.series import group_rows
+from kestrel.archive.thrift import I32, I64, LIST, STRUCT, TRUE, Fields
 from kestrel.counting.text import Mask
 
 # Numbers in parquet.thrift.
 _ZSTD = 6
-_DICTIONARY_PAGE = 2
+_DICTIONARY_PAGE, _DATA_PAGE = 2, 3
 _PLAIN, _RLE, _DELTA_BINARY_PACKED, _DELTA_LENGTH_BYTE_ARRAY, _RLE_DICTIONARY, _BYTE_STREAM_SPLIT = 0, 3, 5, 6, 8, 9
 _PAGE_TYPE, _PAGE_RAW_SIZE, _PAGE_SIZE, _PAGE_CRC = 1, 2, 3, 4
 _DICTIONARY_DETAILS, _DATA_DETAILS = 7, 8
 _VALUES, _DICTIONARY_ENCODING, _NULLS, _DATA_ENCODING, _LEVEL_BYTES, _IS_COMPRESSED = 1, 2, 2, 4, 5, 7
 _COLUMN_DETAILS, _CODEC, _SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 3, 4, 7, 9, 11
+_ROWS, _REPETITION_BYTES = 3, 6
+_COLUMN_TYPE, _ENCODINGS, _PATH, _COLUMN_VALUES, _RAW_SIZE = 1, 2, 3, 5, 6
 CHUNK_FIELDS = {_COLUMN_DETAILS: dict.fromkeys((_CODEC, _SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET))}
 """What `chunk_of` needs of a column in the footer."""
 
@@ -44,6 +47,30 @@ def chunk_of(column: Fields) -> tuple[int, int, int]:
     return offset, details[_SIZE][1], details[_CODEC][1]
 
 
+def head_of_plain(values: int, raw_size: int, compressed: memoryview) -> bytes:
+    """What precedes compressed `PLAIN` values in a page of a nullable column: the header, and levels without a null."""
+    levels = thrift.unsigned(2 * values) + b"\1"
+    numbers = {_VALUES: values, _NULLS: 0, _ROWS: values, _DATA_ENCODING: _PLAIN}
+    details = _integers(numbers | {_LEVEL_BYTES: len(levels), _REPETITION_BYTES: 0}) | {_IS_COMPRESSED: (TRUE, None)}
+    sizes = {_PAGE_RAW_SIZE: len(levels) + raw_size, _PAGE_SIZE: len(levels) + len(compressed)}
+    signed_crc = (zlib.crc32(compressed, zlib.crc32(levels)) ^ 2**31) - 2**31
+    header = _integers(sizes | {_PAGE_TYPE: _DATA_PAGE, _PAGE_CRC: signed_crc})
+    return thrift.encode(header | {_DATA_DETAILS: (STRUCT, details)}) + levels
+
+
+def _integers(numbers: dict[int, int]) -> Fields:
+    return {field: (I32, number) for field, number in numbers.items()}
+
+
+def move_to_plain(column: Fields, offset: int, raw_size: int, size: int) -> tuple[int, int]:
+    """Gives a column in the footer such pages in place of its own. Returns by how much those two sizes have grown."""
+    old = column[_COLUMN_DETAILS][1]
+    details = {field: old[field] for field in (_COLUMN_TYPE, _PATH, _CODEC, _COLUMN_VALUES)}
+    details |= {_DATA_OFFSET: (I64, offset), _RAW_SIZE: (I64, raw_size), _SIZE: (I64, size)}
+    column[_COLUMN_DETAILS] = STRUCT, details | {_ENCODINGS: (LIST, (I32, [_PLAIN, _RLE]))}
+    return raw_size - old[_RAW_SIZE][1], size - old[_SIZE][1]
+
+
 class _Page(NamedTuple):
     kind: int
     values: int
@@ -55,8 +82,18 @@ class _Page(NamedTuple):
 
 def decode(data: bytes | memoryview, codec: int, field: pa.Field, rows: int) -> pa.Array:
     """Raises one of `FAILURES` unless the data is exactly `rows` values of the field."""
+    pieces, dictionaries = zip(*decode_pages(data, codec, field, rows), strict=True)
+    column = pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces)
     coded = isinstance(field.type, pa.DictionaryType)
-    kind, dictionary, pieces = _CODES if coded else field.type, _NO_TEXT, []
+    return pa.DictionaryArray.from_arrays(column, dictionaries[-1], safe=False) if coded else column
+
+
+def decode_pages(
+    data: bytes | memoryview, codec: int, field: pa.Field, rows: int
+) -> Iterator[tuple[pa.Array, pa.Array]]:
+    """Each page's values or codes, with the dictionary so far."""
+    coded = isinstance(field.type, pa.DictionaryType)
+    kind, dictionary = _CODES if coded else field.type, _NO_TEXT
     for page in _pages(memoryview(data), codec):
         if page.kind == _DICTIONARY_PAGE:
             dictionary = _values(_TEXT, page, page.values)
@@ -69,7 +106,7 @@ def decode(data: bytes | memoryview, codec: int, field: pa.Field, rows: int) -> 
         if page.nulls != page.values - count or bool(page.levels) != field.nullable:
             raise ValueError("a page's levels contradict its header")
         if not count:
-            pieces.append(pa.nulls(page.values, kind))
+            yield pa.nulls(page.values, kind), dictionary
             continue
         if coded and page.encoding == _PLAIN:
             # A writer may give up on its dictionary partway through.
@@ -79,11 +116,27 @@ def decode(data: bytes | memoryview, codec: int, field: pa.Field, rows: int) -> 
             values = _values(kind, page, count, len(dictionary))
         if present is not None and count < page.values:
             values = values.take(pa.array(present.cumsum() - 1, mask=~present))
-        pieces.append(values)
+        yield values, dictionary
     if rows:
         raise ValueError("the pages hold fewer values than their row group")
-    column = pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces)
-    return pa.DictionaryArray.from_arrays(column, dictionary, safe=False) if coded else column
+
+
+def decode_some(data: bytes | memoryview, codec: int, field: pa.Field, count: int, rows: NDArray[np.int64]) -> pa.Array:
+    """`decode` and then `take`, for a column without a dictionary. Only the pages with those rows are unpacked."""
+    rest, stored, sizes = memoryview(data), [], []
+    while rest:
+        header, start = _kernels.read_struct(rest)
+        stored.append(rest[: start + max(0, header[_PAGE_SIZE][1])])
+        sizes.append(header[_DATA_DETAILS][1][_VALUES][1])
+        rest = rest[len(stored[-1]) :]
+    if sum(sizes) != count or min(sizes) <= 0:
+        raise ValueError("the pages hold another number of values than their row group")
+    ends, order, pieces = np.cumsum(sizes), [], []
+    for page, some in group_rows(ends.searchsorted(rows, "right")):
+        pieces.append(decode(stored[page], codec, field, sizes[page]).take(rows[some] - ends[page] + sizes[page]))
+        order.append(some)
+    values = pa.concat_arrays(pieces)
+    return values if (np.diff(rows) >= 0).all() else values.take(np.concatenate(order).argsort())
 
 
 def _pages(data: memoryview, codec: int) -> Iterator[_Page]:

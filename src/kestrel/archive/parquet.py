@@ -4,7 +4,6 @@ import importlib
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import lru_cache
 from pathlib import Path
 from types import ModuleType
 from typing import TYPE_CHECKING, Annotated, BinaryIO
@@ -18,6 +17,7 @@ from xxhash import xxh3_64_hexdigest
 
 from kestrel import levels
 from kestrel.archive import pages, thrift
+from kestrel.archive.footers import Footers
 from kestrel.archive.frames import check_format, damage_in, raise_unreadable
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
 from kestrel.archive.trimmed import trimmed
@@ -31,8 +31,9 @@ if TYPE_CHECKING:
 
 FORMAT = 3
 """Formats differ only in encodings. In 1 and 2 text is PLAIN, and in 1 `ip_v4` is BYTE_STREAM_SPLIT."""
-TYPED_FORMAT = 4
-"""Format 3, with events of added types."""
+NEWEST_FORMAT = 4
+"""Format 3, with events of added types or row groups in log order."""
+MAGIC = b"PAR1"
 FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
 """Field numbers in parquet.thrift."""
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
@@ -44,6 +45,7 @@ _NEIGHBOURS = {
 }
 _READ_WHOLE_ROWS = 2**14
 _BATCH_ROWS, _BATCH_BYTES = 2**17, 2**24
+_LARGE_RECORD_BYTES, _CACHED_BYTES = 512, 2**21
 _INCOMPRESSIBLE = ("id_uuid", "position", "time")
 WRITING = {
     "compression": {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names},
@@ -69,7 +71,7 @@ WRITING = {
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
-    """One row group: only clicks or no clicks, sorted by advertiser and then by position."""
+    """One row group: only clicks or no clicks, and each advertiser's by position."""
 
     rows: int
     size: int
@@ -85,6 +87,8 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     """The version of the definition under which `duplicate` was decided; 0 if readers must decide again."""
     added_types: Annotated[bool, levels.NEW] = False
     """Whether it has events of added types. If not, counting has no need to read `type`."""
+    in_log_order: Annotated[bool, levels.NEW] = False
+    """It has the pages of `copied.py`. Every other row group is sorted by advertiser."""
 
 
 class _Listing(Struct):
@@ -94,7 +98,7 @@ class _Listing(Struct):
 
 def describe(groups: Sequence[Group]) -> dict[str, str]:
     """The file's key-value metadata. Parquet's own footer has no checksum, so readers never skip data by it."""
-    format = TYPED_FORMAT if any(group.added_types for group in groups) else FORMAT
+    format = NEWEST_FORMAT if any(group.added_types or group.in_log_order for group in groups) else FORMAT
     listing = msgspec.json.encode({"format": format, "groups": trimmed(groups)})
     return {_LISTING: listing.decode(), _CHECKSUM: xxh3_64_hexdigest(listing)}
 
@@ -105,8 +109,9 @@ def arrow_parquet() -> ModuleType:
 
 
 def open_writer(file: pa.NativeFile, record_bytes: int) -> "pq.ParquetWriter":
-    """Arrow ends a page only between batches. One page of 8,192 large events takes twice as long as many small ones."""
-    batch = max(1, min(_BATCH_ROWS, _BATCH_BYTES // record_bytes))
+    """Arrow ends a page only between batches. Those of large events are kept small enough for the processor's cache."""
+    batch_bytes = _CACHED_BYTES if record_bytes > _LARGE_RECORD_BYTES else _BATCH_BYTES
+    batch = max(1, min(_BATCH_ROWS, batch_bytes // record_bytes))
     return arrow_parquet().ParquetWriter(file, SCHEMA, **{**WRITING, "write_batch_size": batch})
 
 
@@ -130,23 +135,34 @@ def read_footer(file: BinaryIO, wanted: thrift.Wanted = None) -> tuple[thrift.Fi
     return thrift.decode(file.read(end - start), wanted), start
 
 
-@lru_cache(maxsize=1024)
-def _contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
+def metadata_of(footer: thrift.Fields) -> dict[bytes, bytes]:
+    return {entry[1][1]: entry[2][1] for entry in thrift.items(footer, FILE_METADATA)}
+
+
+def write_footer(file: BinaryIO, footer: thrift.Fields) -> None:
+    encoded = thrift.encode(footer)
+    file.write(encoded + len(encoded).to_bytes(4, "little") + MAGIC)
+
+
+def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
     """The row groups, and the `chunk_of` each column in each."""
     with _reporting_damage(path), path.open("rb") as file:
         footer, size = read_footer(file, {FILE_METADATA: None, FILE_GROUPS: {GROUP_COLUMNS: pages.CHUNK_FIELDS}})
-        metadata = {entry[1][1]: entry[2][1] for entry in thrift.items(footer, FILE_METADATA)}
+        metadata = metadata_of(footer)
         text = metadata[_LISTING.encode()]
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
             raise ValueError("the list of row groups fails its checksum")
         listing = msgspec.json.decode(text, type=_Listing)
-        check_format(path, listing.format, 1, 2, FORMAT, TYPED_FORMAT)
+        check_format(path, listing.format, 1, 2, FORMAT, NEWEST_FORMAT)
         groups = msgspec.json.decode(listing.groups, type=list[Group])
         columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
         chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)
         if chunks.min() < 0 or chunks[..., :2].max() > size:
             raise ValueError("a column lies outside the file")
     return groups, chunks
+
+
+_contents = Footers(_read_contents, lambda contents: len(contents[0]))
 
 
 def groups_of(path: Source) -> list[Group]:
@@ -169,9 +185,24 @@ class GroupReader:
             self._file = path if isinstance(path, Remote) else Reader(path)
         self._stretches: dict[int, memoryview] = {}
 
-    def column(self, name: str) -> pa.Array:
+    def column(self, name: str, rows: NDArray[np.int64] | None = None) -> pa.Array:
+        """`rows` selects some of a column that has no dictionary."""
         with _reporting_damage(self._path):
-            return pages.decode(*self._chunk(name), _FIELDS[name][1], self._rows)
+            whole = *self._chunk(name), _FIELDS[name][1], self._rows
+            return pages.decode(*whole) if rows is None else pages.decode_some(*whole, rows)
+
+    def holds(self, name: str, expected: pa.Array) -> bool:
+        """Whether the column has exactly these values. Plain ones are compared a page at a time, in the cache."""
+        if isinstance(expected, pa.DictionaryArray):
+            # Arrow stores a dictionary as it is given, so the quick test nearly always settles it.
+            read = self.column(name)
+            return bool(read.equals(expected) or read.dictionary_decode().equals(expected.dictionary_decode()))
+        with _reporting_damage(self._path):
+            for values, _ in pages.decode_pages(*self._chunk(name), _FIELDS[name][1], self._rows):
+                if not values.equals(expected[: len(values)]):
+                    return False
+                expected = expected[len(values) :]
+        return not len(expected)
 
     def chunk(self, name: str) -> tuple[bytes | memoryview, int]:
         """A column's pages as they are stored, and their codec."""

@@ -5,7 +5,9 @@ Arrow's own reader reads the files, so a fault in Kestrel's page reader, id tabl
 
 import ipaddress
 import uuid
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial, reduce
 from itertools import filterfalse
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -30,13 +32,17 @@ from kestrel.counting.lists import rules_of
 from kestrel.counting.reference import Event, Judge, Window
 from kestrel.counting.versions import definition_of
 from kestrel.settings import MINUTE_MS
-from kestrel.storage.store import FileStore
+from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
     import pyarrow.parquet as pq
 
 _KNOWN_COLUMNS = [name for name in STORED.names if name != "extra"]
+TESTED_ROWS = 1_000_000
+"""Row groups are tested together until they have so many, since Arrow hashes a sample's ids anew for each test."""
+
+_Opener = Callable[[], AbstractContextManager["pq.ParquetFile"]]
 
 
 class Sample(NamedTuple):
@@ -157,19 +163,51 @@ def _read(
     columns: list[str] | None = None,
 ) -> Iterator[pa.Table]:
     """The records that pass the test, from the row groups that may hold some of the sample."""
-    options = {"pre_buffer": False, "page_checksum_verification": True, "read_dictionary": DICTIONARIES}
     files = [file for file in files if file.overlaps(sample.start, sample.end)]
+    waiting: list[tuple[_Opener, int, pa.Table]] = []
+    rows = 0
     for ref, path in zip(files, store.sources(files), strict=True):
-        try:
-            with path.open("rb") as stream, arrow_parquet().ParquetFile(stream, **options) as file:
-                for number in range(file.num_row_groups):
-                    if _may_hold(file, number, sample):
-                        passed = test(file.read_row_group(number, tested, use_threads=False))
-                        if pc.any(passed).as_py():
-                            yield _decoded(file.read_row_group(number, columns, use_threads=False).filter(passed))
-        except (OSError, ValueError, pa.ArrowException):
-            store.verify(ref)
-            raise
+        opener = partial(_opened, store, ref, path)
+        for number, table in _row_groups(opener, sample, tested):
+            waiting.append((opener, number, table))
+            if (rows := rows + len(table)) >= TESTED_ROWS:
+                yield from _passing(waiting, test, columns)
+                waiting, rows = [], 0
+    if waiting:
+        yield from _passing(waiting, test, columns)
+
+
+@contextmanager
+def _opened(store: FileStore, ref: FileRef, path: Source) -> Iterator["pq.ParquetFile"]:
+    options = {"pre_buffer": False, "page_checksum_verification": True, "read_dictionary": DICTIONARIES}
+    try:
+        with path.open("rb") as stream, arrow_parquet().ParquetFile(stream, **options) as file:
+            yield file
+    except (OSError, ValueError, pa.ArrowException):
+        store.verify(ref)
+        raise
+
+
+def _row_groups(opener: _Opener, sample: Sample, columns: list[str]) -> Iterator[tuple[int, pa.Table]]:
+    with opener() as file:
+        for number in range(file.num_row_groups):
+            if _may_hold(file, number, sample):
+                yield number, _decoded(file.read_row_group(number, columns, use_threads=False))
+
+
+def _passing(
+    groups: list[tuple[_Opener, int, pa.Table]], test: Callable[[pa.Table], pa.ChunkedArray], columns: list[str] | None
+) -> Iterator[pa.Table]:
+    rest = test(pa.concat_tables(table for _, _, table in groups)).combine_chunks()
+    wanted = defaultdict(list)
+    for opener, number, table in groups:
+        passed, rest = rest[: len(table)], rest[len(table) :]
+        if pc.any(passed).as_py():
+            wanted[opener].append((number, passed))
+    for opener, own in wanted.items():
+        with opener() as file:
+            for number, passed in own:
+                yield _decoded(file.read_row_group(number, columns, use_threads=False).filter(passed))
 
 
 def _decoded(table: pa.Table) -> pa.Table:

@@ -20,9 +20,9 @@ class ReadAhead:
         self._turns: dict[tuple[Source, int], int] = {(file, number): at for at, (file, number, _) in enumerate(places)}
         self._columns: dict[bool, set[str]] = {False: set(), True: set()}
         self._asked: set[tuple[int, str]] = set()
-        if not places[0][0].cache.waits:
-            # Such a job starts over for each column that it lacks.
-            prefetch(each for file, number, _ in places for each in column_ranges(file, number, SCHEMA.names))
+        # A job that doesn't wait starts over for each column that it lacks.
+        unawaited = [(file, number) for file, number, _ in places if not file.is_awaited]
+        prefetch(each for file, number in unawaited for each in column_ranges(file, number, SCHEMA.names))
 
     def reading(self, file: Source, number: int, column: Callable[[str], pa.Array]) -> Callable[[str], pa.Array]:
         turn = self._turns[file, number]

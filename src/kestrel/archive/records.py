@@ -1,5 +1,7 @@
 """Records on their way into an archive: in its compact columns, so that reordering them moves few bytes."""
 
+from collections.abc import Collection, Sequence
+from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
@@ -10,8 +12,10 @@ from numpy.typing import DTypeLike, NDArray
 
 from kestrel.archive import _kernels, schema
 from kestrel.archive.series import Integers
+from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import id_keys
+from kestrel.counting.extras import Extras, with_extras
 from kestrel.counting.text import Keys, Mask, Text
 from kestrel.counting.types import BUILT_IN_TYPES, Types
 from kestrel.settings import MINUTE_MS
@@ -19,8 +23,7 @@ from kestrel.settings import MINUTE_MS
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
 _SORTED = ("advertiser", "campaign")
 """A row group has only some of their values, however large it is."""
-_PLAIN = ("user", "extra")
-_TEXTS = (*_PLAIN, *(packing.text for packing in schema.PACKED.values()))
+_TEXTS = ("user", "extra", *(packing.text for packing in schema.PACKED.values()))
 _PACKED_FROM = {packing.binary: field for field, packing in schema.PACKED.items()}
 _NUMBERS: dict[str, DTypeLike] = {
     "keys": (np.uint64, 2),
@@ -33,6 +36,41 @@ _NUMBERS: dict[str, DTypeLike] = {
 }
 """The columns of a fixed width."""
 
+_MOST_RESERVED = 128 << 20
+LEAST_PAGE_BYTES = 96 << 10
+"""A smaller page costs about as much as compressing its fields again, and takes more room."""
+
+
+class _Texts:
+    """A column that grows in one buffer. Joining its batches at the end would write large texts to memory twice."""
+
+    def __init__(self, expected: int) -> None:
+        self._expected, self._data, self.size = expected, np.empty(0, np.uint8), 0
+        self._lengths: dict[int, NDArray[np.int32]] = {}
+        """Of each batch that has any, under its first row."""
+
+    def add(self, start: int, text: Text) -> None:
+        _, bounds, data, _ = _native.gather(text)
+        if not data:
+            return
+        if (end := self.size + len(data)) > len(self._data):
+            likely = min(end * self._expected // (start + text.records) * 17 // 16, _MOST_RESERVED)
+            old, self._data = self._data, np.empty(max(likely, end, 3 * self.size // 2), np.uint8)
+            self._data[: self.size] = old[: self.size]
+        self._data.data[self.size : end], self.size = data, end
+        ends = np.frombuffer(bounds, np.int32)
+        self._lengths[start] = ends[1:] - ends[:-1]
+
+    def finish(self, count: int) -> pa.Array:
+        if self.size >= 2**31:
+            raise OverflowError("a text column must be under 2 GiB")
+        offsets = np.zeros(count + 1, np.int32)
+        for start, lengths in self._lengths.items():
+            offsets[1:][start : start + len(lengths)] = lengths
+        valid = schema.validity(offsets[1:] > 0)
+        buffers = [valid, pa.py_buffer(offsets.cumsum(out=offsets)), pa.py_buffer(self._data[: self.size])]
+        return pa.Array.from_buffers(pa.string(), count, buffers)
+
 
 class Packer:
     """Takes records a batch at a time, while each batch is still in the processor's cache."""
@@ -43,8 +81,8 @@ class Packer:
         self._added: list[str] = []
         self._coders = {name: _kernels.Coder() for name in _CODED}
         self._numbers = _allocate(expected)
-        self._texts: dict[str, dict[int, pa.Array]] = {name: {} for name in _TEXTS}
-        """Each batch that has any, under its first row."""
+        self._texts = {name: _Texts(expected) for name in _TEXTS}
+        self._pages: list[Extras] = []
 
     def add(self, columns: Columns, position: Integers) -> None:
         start, self._count = self._count, self._count + len(columns)
@@ -64,22 +102,28 @@ class Packer:
                 continue
             packing.pack_column(columns.text(field), room[packing.binary], packed := room[field])
             if not packed.all():
-                self._keep(packing.text, start, columns.text(field).without(packed))
-        for name in _PLAIN:
-            self._keep(name, start, columns.text(name))
-
-    def _keep(self, name: str, start: int, text: Text) -> None:
-        if (array := text.to_arrow()).null_count < len(array):
-            self._texts[name][start] = array
+                self._texts[packing.text].add(start, columns.text(field).without(packed))
+        self._texts["user"].add(start, columns.text("user"))
+        own, apart = columns.apart or (columns.text("extra"), ())
+        pages = [each for each in apart if _can_be_page(each, columns)]
+        self._pages += [replace(each, first=start + each.first) for each in pages]
+        self._texts["extra"].add(start, with_extras(own, [each for each in apart if each not in pages]))
 
     def finish(self) -> "Records | None":
         """None if there are no records."""
         if not self._count:
             return None
         numbers = {name: each[: self._count] for name, each in self._numbers.items()}
-        texts = {name: _joined(batches, self._count) for name, batches in self._texts.items() if batches}
+        texts = {name: each.finish(self._count) for name, each in self._texts.items() if each.size}
         dictionaries = {name: _text_array(*coder.values()) for name, coder in self._coders.items()}
-        return Records(numbers, texts, dictionaries, self._added)
+        return Records(numbers, texts, dictionaries, self._added, self._pages)
+
+
+def _can_be_page(extras: Extras, columns: Columns) -> bool:
+    if extras.size < LEAST_PAGE_BYTES or np.count_nonzero(columns.click[extras.rows]):
+        return False
+    minute = columns.minute[extras.rows]
+    return not np.count_nonzero(minute - minute[0])
 
 
 class Records:
@@ -89,9 +133,12 @@ class Records:
         texts: dict[str, pa.Array],
         dictionaries: dict[str, pa.Array],
         added: list[str],
+        pages: Sequence[Extras] = (),
     ) -> None:
         """A text column that nobody has is left out. One with a dictionary has its codes among the numbers."""
         self._numbers, self._texts, self._dictionaries, self._added = numbers, texts, dictionaries, added
+        self.pages = pages
+        """The values of `extra` that are not among the texts. Those of a page have one minute, and none is a click."""
 
     @property
     def keys(self) -> Keys:
@@ -126,7 +173,8 @@ class Records:
 
     @property
     def size(self) -> int:
-        return sum(each.nbytes for kind in (self._numbers, self._texts, self._dictionaries) for each in kind.values())
+        held = (each for kind in (self._numbers, self._texts, self._dictionaries) for each in kind.values())
+        return int(sum(each.nbytes for each in held)) + sum(page.size for page in self.pages)
 
     @cached_property
     def advertisers(self) -> tuple[pa.Array, Integers]:
@@ -137,9 +185,18 @@ class Records:
         ranks[order] = np.arange(len(names))
         return names.take(order), ranks.take(self._numbers["advertiser"])
 
-    def take(self, rows: Integers, last_use: bool = False) -> "Records":
-        """No row may come twice. For their `last_use`, each column is let go as it is taken, and the next reuses it."""
+    def take(self, rows: Integers, last_use: bool = False, without: Collection[Extras] = ()) -> "Records":
+        """No row may come twice. For their `last_use`, each column is let go as it is taken, and the next reuses it.
+
+        The result lacks the unknown fields of the pages `without`.
+        """
+        if others := [page for page in self.pages if page not in without]:
+            taken = np.zeros(len(self), np.bool_)
+            taken[rows] = True
+            others = [page for page in others if np.count_nonzero(taken[page.rows])]
         own, own_texts = (self._numbers, self._texts) if last_use else (dict(self._numbers), dict(self._texts))
+        if others:
+            own_texts["extra"] = self._extras_with(others)
         texts = {name: _take_texts(own_texts.pop(name), rows.astype(np.int32)) for name in list(own_texts)}
         numbers = {name: _take_numbers(own.pop(name), rows) for name in list(own)}
         return Records(numbers, texts, self._dictionaries, self._added)
@@ -154,11 +211,21 @@ class Records:
         fields = schema.Fields(lambda name: self._column(name, rows))
         return fields.columns(lambda: self.time[rows], self.minute[rows], self.click[rows], self.types(rows))
 
+    @cached_property
+    def _all_extras(self) -> pa.Array:
+        return self._extras_with(self.pages)
+
+    def _extras_with(self, pages: Sequence[Extras]) -> pa.Array:
+        own = self._texts["extra"] if "extra" in self._texts else pa.nulls(len(self), pa.string())
+        return with_extras(Text.from_arrow(own), pages).to_arrow()
+
     def _column(self, name: str, rows: slice, only_used: bool = False) -> pa.Array:
         """Parquet stores a whole dictionary in every row group, so unless it is small, unused values are dropped."""
         if name == "type":
             names = pa.array([*BUILT_IN_TYPES, *self._added])
             return pa.DictionaryArray.from_arrays(self._numbers["type"][rows].astype(np.int32), names, safe=False)
+        if name == "extra" and self.pages:
+            return self._all_extras[rows]
         if name in _TEXTS:
             return self._texts[name][rows] if name in self._texts else pa.nulls(len(self.click[rows]), pa.string())
         numbers = self._numbers[name][rows]
@@ -201,12 +268,3 @@ def _allocate(count: int) -> dict[str, NDArray[Any]]:
 
 def _text_array(count: int, bounds: bytes, data: bytes) -> pa.Array:
     return pa.Array.from_buffers(pa.string(), count, [None, pa.py_buffer(bounds), pa.py_buffer(data)])
-
-
-def _joined(batches: dict[int, pa.Array], count: int) -> pa.Array:
-    """With nulls in the gaps."""
-    pieces, end = [], 0
-    for start, batch in batches.items():
-        pieces += [pa.nulls(start - end, pa.string()), batch]
-        end = start + len(batch)
-    return pa.concat_arrays([*pieces, pa.nulls(count - end, pa.string())])

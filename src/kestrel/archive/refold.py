@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
+from kestrel.archive.keys import NOTHING, SLICE_ROWS, Gap, Loaded, keys_with_shares, remember
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run
@@ -12,8 +13,6 @@ from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_part
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import INHERITED
-from kestrel.counting.routing import share_indexes
-from kestrel.counting.salting import Keying
 from kestrel.counting.shares import Share
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -21,8 +20,6 @@ from kestrel.timeline.absences import outside
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.stripes import Lineage
 
-SLICE_ROWS = 32_768
-"""The fold holds the interpreter lock while it works, and a node's loop may be waiting for it."""
 NEVER_SPREAD = Lineage()
 
 
@@ -48,6 +45,7 @@ def restore_fold(
     runs: Sequence[RunRef] = (),
     is_wanted: Callable[[], bool] = _always,
     lineage: Lineage = NEVER_SPREAD,
+    loaded: Loaded = NOTHING,
 ) -> None:
     """Brings an empty fold to the end of the archive. If it raises `MissingFiles`, start again with another fold.
 
@@ -60,7 +58,7 @@ def restore_fold(
     )
     fold.forget(closed_until)
     if lineage.takes_impressions:
-        inherit_ids(store, fold, files, closed_until, lineage, 0, is_wanted)
+        _inherit_ids(store, fold, files, closed_until, lineage, loaded, is_wanted)
     readings = _own_readings(store, fold, files, closed_until, runs, lineage, END_OF_LOG)
     if lineage.share is None:
         _restore_counts(store, fold, files, closed_until, schedule, runs, is_wanted)
@@ -81,29 +79,43 @@ def restore_ids(
     _remember(fold, _own_readings(store, fold, files, closed_until, runs, lineage, through), is_wanted)
 
 
-def inherit_ids(
+def inherit_runs(
+    store: FileStore, fold: Fold, files: Sequence[FileRef], lineage: Lineage, after: int, loaded: Sequence[Gap] = ()
+) -> list[Gap]:
+    """Of the ids that earlier logs saved after a position, takes those in runs, and says where the others lie.
+
+    A run is taken whole, since surplus ids do no harm.
+    """
+    gaps = []
+    for share in dict.fromkeys(file.share for file in files if lineage.share or file.share):
+        covered = [(gap.after, gap.through) for gap in loaded if gap.share == share]
+        for ref in lineage.runs:
+            is_needed = ref.file.share == share and any(outside(covered, ref.file.first - 1, ref.file.last))
+            if is_needed and (run := open_run(store, ref, fold.ids.runs, fold.ids.is_old(ref.until))):
+                fold.ids.inherit(run)
+                covered.append((ref.file.first - 1, ref.file.last))
+        gaps += [Gap(share, *each) for each in outside(covered, after, lineage.opened)]
+    return gaps
+
+
+def _inherit_ids(
     store: FileStore,
     fold: Fold,
     files: Sequence[FileRef],
     closed_until: int,
     lineage: Lineage,
-    after: int,
-    is_wanted: Callable[[], bool] = _always,
+    loaded: Loaded,
+    is_wanted: Callable[[], bool],
 ) -> None:
-    """Those that earlier logs saved after a position. A run is taken whole, since surplus ids do no harm."""
     recent, readings = _recent(fold, closed_until), []
-    for share in dict.fromkeys(file.share for file in files if lineage.share or file.share):
-        covered = []
-        for ref in lineage.runs:
-            if ref.file.share == share and (run := open_run(store, ref, fold.ids.runs, fold.ids.is_old(ref.until))):
-                fold.ids.inherit(run)
-                covered.append((ref.file.first - 1, ref.file.last))
-        for gap in outside(covered, after, lineage.opened):
-            parts = (selection := Selection(recent, *gap)).parts(store, _of_share(files, share))
-            readings.append(_Reading(selection, [part for part in parts if not part.group.clicks], INHERITED, 0))
+    for gap in inherit_runs(store, fold, files, lineage, 0, loaded.gaps):
+        parts = (selection := Selection(recent, gap.after, gap.through)).parts(store, _of_share(files, gap.share))
+        readings.append(_Reading(selection, [part for part in parts if not part.group.clicks], INHERITED, 0))
+    if loaded.keys:
+        remember(fold, loaded.keys, is_wanted)
     rows = sum(part.group.rows for each in readings for part in each.parts)
     expected = rows // (lineage.share[1] if lineage.share else 1)
-    _remember(fold, [each._replace(expected=expected) for each in readings], is_wanted, lineage.share)
+    _remember(fold, [each._replace(expected=expected) for each in readings if each.parts], is_wanted, lineage.share)
 
 
 def _recent(fold: Fold, closed_until: int) -> Minutes:
@@ -178,11 +190,9 @@ def _remember(
     for selection, parts, generation, expected in readings:
         fold.ids.expect(expected)
         for reading in filter(len, map(selection.open, takewhile(lambda _: is_wanted(), parts))):
-            keying = Keying((events := reading.events()).minute, fold.ids.settings)
-            keys, minute = keying.keys(events), keying.minute
+            keys, minute, share = keys_with_shares(reading.events(), fold.ids.settings, only[1] if only else 1)
             if only:
-                kept = share_indexes(events.text("id"), only[1])[keying.rows] == only[0]
-                keys, minute = keys[kept], minute[kept]
+                keys, minute = keys[share == only[0]], minute[share == only[0]]
             for start in range(0, len(keys), SLICE_ROWS):
                 some = slice(start, start + SLICE_ROWS)
                 fold.ids.restore(keys[some], minute[some], None, generation)

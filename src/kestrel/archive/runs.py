@@ -9,11 +9,13 @@ import os
 import weakref
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
 from kestrel.archive.packing import pack, unpack
 from kestrel.counting.epoch import Schedule
@@ -35,13 +37,15 @@ LEAST_IDS = 2**18
 """Fewer stay in memory, and go into a later run."""
 
 
-class _Header(Struct, frozen=True):
+class _Header(Struct, frozen=True, omit_defaults=True):
     width: int
     offsets: Extent
     filters: list[list[Extent]]
     counts: Extent
     epochs: list[tuple[int, int, int]]
     """The ranges of minutes that have counts, each with the number of the epoch that they were counted under."""
+    shelf: Annotated[list[tuple[int, Extent]], levels.NEW] = []
+    """Further rows of views, as `Shelf.export` gives them."""
 
 
 def write_run(
@@ -57,7 +61,7 @@ def write_run(
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
     name, path = store.new(partition, RUN_SUFFIX)
-    table = fold.table(counted_from, dictionaries=True)
+    table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
         with FrameWriter(path) as file:
@@ -66,7 +70,9 @@ def write_run(
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]
             epochs = number_ranges(schedule, counted_from, end)
-            header = _Header(contents.width, file.write(offsets.tobytes()), pieces, file.write(pack(table)), epochs)
+            shelf = [(minute, file.write(part)) for minute, part in tallies.shelf.export(counted_from)]
+            counts = file.write(pack(table))
+            header = _Header(contents.width, file.write(offsets.tobytes()), pieces, counts, epochs, shelf)
             file.finish(msgspec.msgpack.encode(header), MAGIC, FORMAT)
         extent = contents.ids, contents.start, contents.end
         ref = store.seal(name, "index", *extent, first=positions[0] + 1, last=positions[1])
@@ -112,6 +118,7 @@ def load_counts(store: FileStore, ref: RunRef, fold: Fold, closed_until: int, sc
         with FrameReader(path) as file:
             header = _header(file)
             table = unpack(file.read(*header.counts))
+            shelf = [(minute, file.read(*extent)) for minute, extent in header.shelf if minute >= closed_until]
     except (OSError, KestrelError) as error:
         _do_without(path, error)
         return END_OF_TIME
@@ -119,6 +126,9 @@ def load_counts(store: FileStore, ref: RunRef, fold: Fold, closed_until: int, sc
     for start, end, number in header.epochs:
         if any(now != number for _, _, now in number_ranges(schedule, max(since, start), end)):
             since = end
+    while shelf:
+        if (part := shelf.pop())[0] >= since:
+            fold.counter.tallies.shelf.load(part[1])
     fold.counter.load(table.slice(int(table["minute"].to_numpy().searchsorted(since))))
     return since
 

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 
 import numpy as np
 import pyarrow as pa
@@ -32,8 +32,8 @@ class Part:
     group: Group
     ahead: ReadAhead | None = field(default=None, compare=False)
 
-    def reader(self) -> Callable[[str], pa.Array]:
-        column = GroupReader(self.path, self.number).column
+    def reader(self, rows: Integers | None = None) -> Callable[[str], pa.Array]:
+        column = partial(GroupReader(self.path, self.number).column, rows=rows)
         return self.ahead.reading(self.path, self.number, column) if self.ahead else column
 
 
@@ -58,8 +58,13 @@ class Reading(schema.Fields):
         return self.part.group.rows if self._rows is None else len(self._rows)
 
     def take(self, rows: Integers) -> "Reading":
-        stored, indexes = self.stored, pa.array(rows)
-        return Reading(self.part, lambda name: stored(name).take(indexes), self.numbers(rows))
+        part, stored, indexes, numbers = self.part, self.stored, pa.array(rows), self.numbers(rows)
+
+        def taken(name: str) -> pa.Array:
+            can_skip_pages = name == "extra" and part.group.in_log_order and len(rows)
+            return part.reader(numbers)(name) if can_skip_pages else stored(name).take(indexes)
+
+        return Reading(part, taken, numbers)
 
     def numbers(self, rows: Integers) -> Integers:
         """Where some of these rows lie in the whole part."""

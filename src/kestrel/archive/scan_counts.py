@@ -4,7 +4,7 @@ A block never changes and its name is never reused, so what it adds up to is rem
 """
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import count
@@ -174,6 +174,7 @@ class Scan:
         overflowed: Integers = _NO_MINUTES,
     ) -> None:
         self._keys, self._known, self._windows = key_range(*subject, space), known, len(edges) - 1
+        self.on_read: Callable[[int], object] = lambda rows: None
         self._events = slice(space.event_measures)
         bounds, end = np.array(edges, np.int64), min(edges[-1], exact_until)
         shown = visible(blocks, schedule, edges[0], end) if edges[0] < end else []
@@ -245,6 +246,7 @@ class Scan:
         if len(overflowed):
             edges = np.unique(np.concatenate([edges, overflowed, overflowed + 1]))
         for batch in read_batches(part.path, part.block, edges, self._keys, only):
+            self.on_read(len(batch))
             if len(overflowed):
                 is_over = np.isin(first := edges.take(batch.minute), overflowed)
                 batch = batch.at(part.edges.searchsorted(first, "right") - 1)

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import count
+from itertools import accumulate, chain, count
 from typing import Any
 
 import numpy as np
@@ -20,6 +20,8 @@ SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
 ALL_KEYS = b"", MARK
 """Those of all campaigns' basic counts."""
+PIECE_KEYS = 2**14
+"""So many keys stay in a core's cache from when they are made until they are written."""
 
 Integers = NDArray[np.signedinteger[Any]]
 
@@ -69,6 +71,15 @@ def sort_order(values: Integers) -> Integers:
     return words.astype(np.int64, copy=False)
 
 
+def _order_by(key: Integers, minute: Integers) -> Integers:
+    if not len(minute):
+        return np.empty(0, np.int64)
+    first = int(minute.min())
+    if (span := int(minute.max()) - first + 1) * int(key.max()) >= 2**62:
+        return np.lexsort((minute, key))
+    return sort_order(key.astype(np.int64, copy=False) * span + (minute - first))
+
+
 def group_rows(values: Integers) -> Iterator[tuple[int, Integers]]:
     """Each distinct value, with the ascending indexes at which it occurs."""
     if not len(values):
@@ -106,6 +117,13 @@ class Series:
     @classmethod
     def from_table(cls, table: pa.Table, value_names: Sequence[str], combine: np.ufunc) -> "Series":
         """From columns `advertiser`, `minute`, the values, and optionally `campaign`."""
+        return next(cls.in_pieces(table, value_names, combine, len(table) + 1))
+
+    @classmethod
+    def in_pieces(
+        cls, table: pa.Table, value_names: Sequence[str], combine: np.ufunc, most_keys: int = PIECE_KEYS
+    ) -> Iterator["Series"]:
+        """`from_table`, in one piece at least."""
         advertisers, key = rank_texts(pc.cast(table["advertiser"], _binary_like(table["advertiser"].type)))
         # With the separator, they are in the order of their keys. So only numbers need sorting, and no key does.
         prefixes, ranks = rank_texts(pc.binary_join_element_wise(advertisers, b"", SEPARATOR))
@@ -113,24 +131,24 @@ class Series:
             campaigns, campaign = rank_texts(pc.cast(table["campaign"], _binary_like(table["campaign"].type)))
         else:
             campaigns, campaign = pa.array([b""]), np.zeros(len(table), np.int64)
-        order = sort_order(pairs := ranks.astype(np.int64).take(key) * len(campaigns) + campaign)
-        starts = run_starts(pairs := pairs.take(order))
-        left, right = np.divmod(pairs.take(starts), max(1, len(campaigns)))
-        keys = pc.binary_join_element_wise(prefixes.take(left), campaigns.take(right), b"")
-        key = np.empty(len(table), np.int32)
-        key[order] = np.arange(len(starts), dtype=np.int32).repeat(np.diff(starts, append=len(table)))
-        values = np.stack([table[name].to_numpy() for name in value_names])
-        minute = table["minute"].to_numpy().astype(np.int64)
-        return cls._arrange(keys.to_numpy(False).tolist(), key, minute, values, combine)
+        pairs, minute = ranks.astype(np.int64).take(key) * len(campaigns) + campaign, table["minute"].to_numpy()
+        order = _order_by(pairs, minute)
+        starts = np.append(run_starts(pairs := pairs.take(order)), len(order))
+        columns = [table[name].to_numpy() for name in value_names]
+        for low in range(0, max(1, len(starts) - 1), most_keys):
+            bounds = starts[low : low + most_keys + 1]
+            left, right = np.divmod(pairs.take(bounds[:-1]), max(1, len(campaigns)))
+            keys = pc.binary_join_element_wise(prefixes.take(left), campaigns.take(right), b"").to_numpy(False).tolist()
+            rows, key = order[bounds[0] : bounds[-1]], np.arange(len(keys), dtype=np.int32).repeat(np.diff(bounds))
+            values = np.stack([column.take(rows) for column in columns], dtype=np.int64)
+            yield cls(keys, key, minute.take(rows).astype(np.int64), values).collapse(combine)
 
     @classmethod
     def merge(cls, parts: Sequence["Series"], combine: np.ufunc) -> "Series":
         """Needs at least one part. The parts' rows may be in any order, and may repeat."""
-        found: dict[bytes, int] = defaultdict(count().__next__)
-        numbers = [np.fromiter(map(found.__getitem__, part.keys), np.int64, len(part.keys)) for part in parts]
-        keys, rank = sorted(found), np.empty(len(found), np.int64)  # They come in sorted runs, which a set would undo.
-        rank[np.fromiter(map(found.__getitem__, keys), np.int64, len(keys))] = np.arange(len(keys))
-        key = np.concatenate([rank.take(own).take(part.key) for own, part in zip(numbers, parts, strict=True)])
+        has_spaces = any(part.keys and part.keys[-1] > MARK for part in parts)
+        keys, ranks = (_rank_by_sorting if has_spaces else _rank_by_hashing)([part.keys for part in parts])
+        key = np.concatenate([own.take(part.key) for own, part in zip(ranks, parts, strict=True)])
         minute = np.concatenate([part.minute for part in parts])
         return cls._arrange(keys, key, minute, np.concatenate([part.values for part in parts], axis=1), combine)
 
@@ -140,10 +158,19 @@ class Series:
     ) -> "Series":
         if not len(minute):
             return cls([], key, minute, values.astype(np.int64))
-        first = minute.min()
-        order = sort_order(key.astype(np.int64, copy=False) * (minute.max() - first + 1) + (minute - first))
+        order = _order_by(key, minute)
         values = values.take(order, axis=1).astype(np.int64, copy=False)
         return cls(keys, key.take(order), minute.take(order), values).collapse(combine)
+
+    @classmethod
+    def chained(cls, parts: Sequence["Series"]) -> "Series":
+        """Needs at least one part. Each one's keys must sort after those of the one before."""
+        if len(parts) == 1:
+            return parts[0]
+        firsts = accumulate((len(part.keys) for part in parts), initial=0)
+        key = np.concatenate([part.key + first for part, first in zip(parts, firsts, strict=False)])
+        minute, values = np.concatenate([p.minute for p in parts]), np.concatenate([p.values for p in parts], axis=1)
+        return cls([*chain.from_iterable(part.keys for part in parts)], key, minute, values)
 
     def to_table(self, schema: pa.Schema) -> pa.Table:
         """The schema names advertiser, campaign, minute and the values, in that order."""
@@ -208,6 +235,11 @@ class Series:
         low, high = (bisect_left(self.keys, key) for key in keys)
         return self if high - low == len(self.keys) else self.cut(low, high)
 
+    def campaigns_first(self) -> list["Series"]:
+        """The campaigns' basic rows, and then any others."""
+        at = bisect_left(self.keys, MARK)
+        return [self] if at == len(self.keys) else [self.cut(0, at), self.cut(at, len(self.keys))]
+
     def spaces(self) -> Iterator[Space]:
         at = 0
         while at < len(self.keys):
@@ -239,6 +271,24 @@ class Series:
         """The rows of `keys[low:high]`."""
         begin, end = self.key.searchsorted((low, high))
         return Series(self.keys[low:high], self.key[begin:end] - low, self.minute[begin:end], self.values[:, begin:end])
+
+
+def _rank_by_hashing(lists: list[list[bytes]]) -> tuple[list[bytes], list[Integers]]:
+    """The distinct keys in order, and the places among them of each list's."""
+    found: dict[bytes, int] = defaultdict(count().__next__)
+    numbers = [np.fromiter(map(found.__getitem__, each), np.int64, len(each)) for each in lists]
+    keys, rank = sorted(found), np.empty(len(found), np.int64)  # They come in sorted runs, which a set would undo.
+    rank[np.fromiter(map(found.__getitem__, keys), np.int64, len(keys))] = np.arange(len(keys))
+    return keys, [*map(rank.take, numbers)]
+
+
+def _rank_by_sorting(lists: list[list[bytes]]) -> tuple[list[bytes], list[Integers]]:
+    """The same for views, whose keys are too many for a hash table to stay in the cache. The sort merges runs."""
+    joined = np.fromiter(chain.from_iterable(lists), object, sum(map(len, lists)))
+    ordered = joined.take(order := joined.argsort(kind="stable"))
+    is_first, rank = np.append(True, ordered[1:] != ordered[:-1]), np.empty(len(order), np.int64)
+    rank[order] = is_first.cumsum() - 1
+    return ordered[is_first].tolist(), [*np.split(rank, np.cumsum([*map(len, lists[:-1])], dtype=np.int64))]
 
 
 def _advertisers_of(keys: list[bytes]) -> tuple[list[bytes], Integers]:

@@ -11,18 +11,19 @@ from kestrel.archive.parquet import (
     FILE_GROUPS,
     FILE_METADATA,
     GROUP_COLUMNS,
+    MAGIC,
     GroupReader,
     describe,
     groups_of,
     read_back,
     read_footer,
+    write_footer,
 )
 from kestrel.archive.thrift import BINARY, I64, LIST, STRUCT, Fields
 from kestrel.storage.store import FileStore
 from kestrel.storage.writeback import Writeback
 from kestrel.timeline.files import FileRef
 
-_MAGIC = b"PAR1"
 _COPY_BYTES = 1024 * 1024
 
 # Field numbers in parquet.thrift.
@@ -38,7 +39,7 @@ def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level:
     sources = [store.path(archive.name) for archive in archives]
     groups = [group for source in sources for group in groups_of(source)]
     with path.open("wb") as out:
-        out.write(_MAGIC)
+        out.write(MAGIC)
         footers = [_append(source, out) for source in sources]
         metadata = [{1: (BINARY, key.encode()), 2: (BINARY, text.encode())} for key, text in describe(groups).items()]
         joined: Fields = footers[0] | {
@@ -46,10 +47,15 @@ def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level:
             FILE_GROUPS: (LIST, (STRUCT, [group for footer in footers for group in thrift.items(footer, FILE_GROUPS)])),
             FILE_METADATA: (LIST, (STRUCT, metadata)),
         }
-        encoded = thrift.encode(joined)
-        out.write(encoded + len(encoded).to_bytes(4, "little") + _MAGIC)
+        write_footer(out, joined)
     origins = [(source, number) for source in sources for number in range(len(groups_of(source)))]
-    read_back(path, groups, lambda at, reader, column: reader.chunk(column) == GroupReader(*origins[at]).chunk(column))
+
+    def is_copied(at: int, reader: GroupReader, column: str) -> bool:
+        if column == "time":  # A paced job may read for longer than the collector leaves an untouched file.
+            store.touch(name)
+        return reader.chunk(column) == GroupReader(*origins[at]).chunk(column)
+
+    read_back(path, groups, is_copied)
     with FrameWriter(store.path(index.index_name(name))) as index_file:
         filters = []
         for archive in archives:
@@ -61,10 +67,10 @@ def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level:
 
 def _append(path: Path, out: BinaryIO) -> Fields:
     """Copies a file's row groups, and returns its footer as it reads for their new place."""
-    shift, writeback = out.tell() - len(_MAGIC), Writeback(out.fileno())
+    shift, writeback = out.tell() - len(MAGIC), Writeback(out.fileno())
     with path.open("rb") as source:
         footer, footer_start = read_footer(source)
-        for offset in range(source.seek(len(_MAGIC)), footer_start, _COPY_BYTES):
+        for offset in range(source.seek(len(MAGIC)), footer_start, _COPY_BYTES):
             out.write(source.read(min(_COPY_BYTES, footer_start - offset)))
             writeback.reach(out.tell())
     for group in thrift.items(footer, FILE_GROUPS):

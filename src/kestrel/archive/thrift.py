@@ -29,6 +29,11 @@ def encode(fields: Fields) -> bytes:
     return bytes(out)
 
 
+def unsigned(number: int) -> bytes:
+    _write_unsigned(out := bytearray(), number)
+    return bytes(out)
+
+
 def _write_unsigned(out: bytearray, number: int) -> None:
     while number > 127:
         out.append(number & 127 | 128)

@@ -84,7 +84,12 @@ class Evidence(Struct, frozen=True):
     def of(cls, timeline: Timeline, advertiser: str | None, start: int, end: int) -> "Evidence":
         copy = structs.replace(outline(timeline, start, end), schedule=list(timeline.schedule))
         return cls(
-            copy, visible_blocks(timeline, start, end), timeline.archives_around(start, end), advertiser, start, end
+            copy,
+            visible_blocks(timeline, start, end, views=True),
+            timeline.archives_around(start, end),
+            advertiser,
+            start,
+            end,
         )
 
     @property

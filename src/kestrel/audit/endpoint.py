@@ -16,7 +16,7 @@ from kestrel.serving import source
 from kestrel.serving.calendar import check_range
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import check_kept
+from kestrel.serving.windows import check_raw
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import plan_slowly
 from kestrel.timeline.absences import outside
@@ -119,7 +119,7 @@ async def _post(node: Host, request: Request) -> Response:
 
 async def _plan(node: Host, request: PlanAudit) -> AuditPlan:
     timeline = (await source.confirmed(node, request.partition)).timeline
-    check_kept(timeline.floor, request.start)
+    check_raw(timeline, request.start)
     start, end = request.start, min(request.end, timeline.exact_until)
     lost = [each for each in timeline.absent.values() if each.frozen and each.overlaps(start, end)]
     skipped = {each.file.name: (each.start, each.end) for each in lost}
@@ -134,7 +134,7 @@ async def _audit_slice(node: Host, request: AuditSlice) -> Findings:
     async def attempt() -> Findings:
         await await_deferred(partition)
         timeline = partition.timeline
-        check_kept(timeline.floor, start)
+        check_raw(timeline, start)
         timeline.check_recountable(start, end)
         evidence = Evidence.of(timeline, request.advertiser, start, end)
         return await read_files(node, partition, "audit", evidence.files, compare, evidence, request.covered)

@@ -24,7 +24,7 @@ from kestrel.serving import source
 from kestrel.serving.calendar import check_range
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import check_kept
+from kestrel.serving.windows import check_raw
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.slowpath.raw import log_lines, read_records
 from kestrel.slowpath.verdicts import History
@@ -92,11 +92,11 @@ async def read_page(node: Host, request: ReadPage, write: Callable[..., Page] | 
         through=request.through or partition.timeline.position,
         schedule=request.schedule or between(partition.timeline.schedule, request.start, request.end),
     )
-    await partition.archive_stripes(request.through, request.end)
+    await partition.archive_stripes(request.through, request.start, request.end)
 
     async def attempt() -> Page:
         timeline = partition.timeline
-        check_kept(timeline.floor, request.start)
+        check_raw(timeline, request.start)
         timeline.check_whole(request.start, request.end)
         archived = timeline.archived
         files = [file for file in timeline.archives_around(request.start, request.end) if file.first <= request.through]

@@ -24,6 +24,7 @@ from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta import codec
 from kestrel.storage.bucket import bucket_url
 from kestrel.storage.store import Checksum
+from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Exported
 from kestrel.topics import topic
 
@@ -122,7 +123,7 @@ async def _archived_timeline(node: Host, request: AskTimeline) -> bytes:
         is_archived = timeline.archived >= request.through or not partition.state.unarchived_events
         # A timeline's level is what stops an earlier release's command, whose backup would lack the newer fields.
         if is_archived and timeline.level >= node.view.level:
-            if timeline.table.encode_some():
+            if checkpoint.encode_some(timeline):
                 # A restore keeps the cursors up to `archived`, and no event lies between there and the log's end.
                 covered = timeline.archived if partition.state.unarchived_events else timeline.position
                 state = replace(timeline, archived=covered).snapshot().state

@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable
 from kestrel.backup.wire import Shared, mark_of
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs.orders import Order
+from kestrel.timeline.absences import inside, outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute, format_time
@@ -50,6 +51,13 @@ def _given_up(old: Timeline, new: Timeline, lacking: Container[str]) -> str:
         merged_from_old = absence.file.kind == "archive" and absence.file.first <= old.archived
         if is_news and name not in lacking and (name in old.files or merged_from_old):
             return name
+    # A block's absence ends as soon as its minutes are marked incomplete. Those may have no raw records left.
+    # Below the floor of the counts only invoices still need the block, and only that mark is left.
+    marked = (new.erased, old.erased), (inside(new.incomplete, 0, new.counts_floor), [*old.incomplete, *old.erased])
+    for start, end in (part for now, then in marked for each in now for part in outside(then, *each)):
+        for block in old.select("block", start, end):
+            if block.name not in new.files and block.name not in lacking:
+                return block.name
     return ""
 
 

@@ -17,15 +17,20 @@ from kestrel.bench.traffic import Traffic
 from kestrel.bench.wire import Gateway
 
 _CONNECT_S = 3.0
-_HANDSHAKES_PER_S = 100
-"""For each gateway."""
+_HANDSHAKES_PER_S = 70
+"""For each gateway. With P-384 and a slow core, one manages about 100."""
 
 
 def connect_s(load: Load, access: Access) -> float:
     """Connections open this long before the load begins. Under TLS their handshakes need longer."""
     if not access.gateways[0].startswith("https:"):
         return _CONNECT_S
-    return max(_CONNECT_S, (load.senders + load.streams + load.dashboards) / len(access.gateways) / _HANDSHAKES_PER_S)
+    return max(
+        _CONNECT_S,
+        (load.senders * (2 if load.step else 1) + load.streams + load.dashboards)
+        / len(access.gateways)
+        / _HANDSHAKES_PER_S,
+    )
 
 
 async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, list[Ledger]]:
@@ -40,19 +45,20 @@ async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, li
         await sleep_until(plan.begin - (lead_s := connect_s(plan.load, access)))
         rng = np.random.default_rng([plan.seed, lane.number, 1])
         queries = tasks.create_task(Queries(plan, api, measures).run(plan.load.queries / lane.total, rng))
-        jobs = (traffic.sender.run(), receipts.run(), _open(streams, access, lead_s), note_cpu(plan, measures))
+        sending = (sender.run() for sender in traffic.senders.values())
+        jobs = (*sending, receipts.run(), _open(streams, access, lead_s), note_cpu(plan, measures))
         background = [queries, *map(tasks.create_task, jobs)]
         await traffic.run()
         with suppress(TimeoutError):
             async with asyncio.timeout(plan.deadline - time.time()):
-                while traffic.sender.unfinished or not queries.done() or any(stream.waiting for stream in streams):
+                while traffic.unfinished or not queries.done() or any(stream.waiting for stream in streams):
                     await asyncio.sleep(0.05)
                 await receipts.drain()
         for task in background:
             task.cancel()
-    if traffic.sender.unfinished:
+    if traffic.unfinished:
         traffic.note_pause(time.time())
-        measures.fail(f"{traffic.sender.unfinished:,} events got no final outcome; a longer --settle waits longer")
+        measures.fail(f"{traffic.unfinished:,} events got no final outcome; a longer --settle waits longer")
     receipts.finish()
     for stream in streams:
         stream.finish()

@@ -7,8 +7,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from kestrel.bench.events import Shape, tag_of
+from kestrel.bench.events import Shape, advertiser_name, tag_of
 from kestrel.bench.ledger import Span
+from kestrel.names import partition_of
 
 STANDARD_RATE = 400_000
 STANDARD_SENDERS = 3000
@@ -24,6 +25,7 @@ HISTORY_CLIENTS = 64
 Polling = Literal["spread", "skewed", "in-step", "hour"]
 Flood = Literal["none", "polls", "large", "history", "oversized", "audits", "invalid"]
 Fault = Literal["delay", "loss", "disk", "cpu", "freeze", "zone"]
+Group = Literal["largest", "neighbours", "other_partitions"]
 
 CLOCKS_APART_S = 0.5
 """What the checks of time allow for the network, and for the clocks of other machines."""
@@ -59,6 +61,9 @@ class Load(Struct, frozen=True):
     flood_clients: int = 0
     """In place of each flood's own number."""
     faults: tuple[Fault, ...] = ()
+    step: float = 0.0
+    """From `step_at` on, as many further senders send this many events, all on one campaign of advertiser 0."""
+    step_at: float = 0.0
 
     @property
     def polled_minutes(self) -> int:
@@ -81,7 +86,7 @@ class Load(Struct, frozen=True):
 
     def processes_needed(self, shards: int) -> int:
         """Enough that each is under half busy, since a busy generator adds its own delay to every latency."""
-        return math.ceil((self.rate / 400_000 + self.requests / 6000 + self.streams / 1000) / shards)
+        return math.ceil(((self.rate + self.step) / 400_000 + self.requests / 6000 + self.streams / 1000) / shards)
 
 
 class Access(Struct, frozen=True):
@@ -104,6 +109,8 @@ class Plan(Struct, frozen=True):
     seed: int
     start: float
     """When the measured time begins. The load begins `warm_up` earlier."""
+    partitions: int = 0
+    """The cluster's, if the load has a step."""
 
     @property
     def begin(self) -> float:
@@ -141,6 +148,13 @@ class Plan(Struct, frozen=True):
             "oversized": range(advertisers - 1, advertisers),
         }
         return ranges.get(load.floods[int((moment - self.start) / load.turn)], range(0))
+
+    def group_of(self, advertiser: int) -> Group:
+        """Advertiser 0 is the largest, unless a whale moves."""
+        if advertiser == 0:
+            return "largest"
+        homes = {partition_of(advertiser_name(each), self.partitions or 1) for each in (0, advertiser)}
+        return "neighbours" if len(homes) == 1 else "other_partitions"
 
     def closing(self, minute: int) -> float:
         return (minute + 1) * 60 + self.load.lateness

@@ -23,6 +23,8 @@ class Probe:
     count: int
     """What the campaign counts in `window` with this probe."""
     due: float
+    is_pooled: bool = True
+    """False for the largest advertiser's further probes, which count only in its own figures."""
     saved_at: float | None = None
 
 
@@ -37,6 +39,7 @@ class ProbeBoard:
         self._first = self.advertiser + advertisers * (-(-campaigns // advertisers) + stream // advertisers)
         self._stride = advertisers * streams_each
         self._plan, self._measures, self._tag = plan, measures, tag_of(plan.seed)
+        self._group = plan.group_of(self.advertiser)
         self._latest: dict[int, tuple[str, int]] = {}
         self.waiting: dict[int, Probe] = {}
 
@@ -79,11 +82,14 @@ class ProbeBoard:
             self._miss(probe)
 
     def _miss(self, probe: Probe) -> None:
-        self._measures.add("probes_missing", self._plan.measures(probe.due))
+        self._measures.add("probes_missing", probe.is_pooled and self._plan.measures(probe.due))
         self._record(probe, self._plan.deadline)
 
     def _record(self, probe: Probe, now: float) -> None:
         self.waiting.pop(probe.campaign, None)
-        if self._plan.measures(probe.due):
-            self._measures.histogram(self._plan.series("freshness", probe.due)).add(now - probe.due)
-            self._measures.histogram(f"fresh_by_second@{int(probe.due - self._plan.start)}").add(now - probe.due)
+        if not self._plan.measures(probe.due):
+            return
+        second = int(probe.due - self._plan.start)
+        pooled = (self._plan.series("freshness", probe.due), f"fresh_by_second@{second}") if probe.is_pooled else ()
+        for name in f"fresh_{self._group}@{second}", *pooled:
+            self._measures.histogram(name).add(now - probe.due)

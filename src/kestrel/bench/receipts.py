@@ -5,6 +5,7 @@ import time
 from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import islice
 
 from kestrel.bench.api import Api
 from kestrel.bench.measures import Measures
@@ -13,6 +14,7 @@ from kestrel.errors import Unavailable
 _POLL_S = 0.2
 _TIMED_PER_S = 10
 _KEPT = 1000
+_POLLED_AT_ONCE = 8
 
 
 class Receipts:
@@ -57,9 +59,10 @@ class Receipts:
         while self._timed:
             await asyncio.sleep(_POLL_S)
         self._newest, self._last = deque(dict.fromkeys([*self._last.values(), *self._newest])), {}
-        while self._newest:
-            await self._wait(self._newest[-1])
-            self._newest.pop()
+        while some := list(islice(reversed(self._newest), _POLLED_AT_ONCE)):
+            await asyncio.gather(*map(self._wait, some))
+            for _ in some:
+                self._newest.pop()
 
     def finish(self) -> None:
         if self._timed or self._newest:

@@ -1,6 +1,7 @@
 """Turns measures into figures, and figures into lines. Scripts depend on the names and on the last lines."""
 
 import math
+from itertools import product
 from typing import Any
 
 import msgspec
@@ -14,6 +15,10 @@ from kestrel.limits import STALE_AFTER_MS
 
 _BEHIND_MS = 50.0
 _WORST_OF_S = 10
+_FRESH_S = 0.5
+_ALL, _LARGEST = ("fresh_by_second",), ("fresh_largest",)
+_OTHER_PARTITIONS = ("fresh_other_partitions",)
+_OTHERS = ("fresh_neighbours", *_OTHER_PARTITIONS)
 _TALLIES = (
     "given_up",
     "unconfirmed",
@@ -96,6 +101,7 @@ def _by_second(plan: Plan, measures: Measures) -> list[Figures]:
         {
             "second": second,
             "freshness_p99_ms": _latency(measures.histogram(f"fresh_by_second@{second}"))["p99"],
+            "largest_p99_ms": _latency(measures.histogram(f"fresh_largest@{second}"))["p99"],
             "poll_p99_ms": _latency(measures.histogram(f"poll@{second}"))["p99"],
         }
         for second in range(math.ceil(plan.load.duration))
@@ -131,17 +137,32 @@ def _flood(plan: Plan, measures: Measures, index: int) -> Figures:
     }
 
 
-def _worst(measures: Measures, begin: float, end: float) -> Figures:
-    """The highest p99 of freshness among events due in any ten whole seconds in a row."""
-    first, last = int(begin), math.ceil(end)
-    worst: tuple[float, int | None] = 0.0, None
+def _ten_seconds(measures: Measures, begin: float, end: float, names: tuple[str, ...]) -> dict[int, float]:
+    """The p99 of freshness among events due in each ten whole seconds in a row, by the first of those."""
+    first, last, found = int(begin), math.ceil(end), {}
     for start in range(first, max(first, last - _WORST_OF_S) + 1):
         total = Histogram()
-        for second in range(start, min(start + _WORST_OF_S, last)):
-            total.merge(measures.histogram(f"fresh_by_second@{second}"))
-        if total.quantile(0.99) > worst[0]:
-            worst = total.quantile(0.99), start
-    return {"freshness_p99_ms": None if worst[1] is None else round(1000 * worst[0], 1), "from_second": worst[1]}
+        for name, second in product(names, range(start, min(start + _WORST_OF_S, last))):
+            total.merge(measures.histogram(f"{name}@{second}"))
+        found[start] = total.quantile(0.99)
+    return found
+
+
+def _worst(measures: Measures, begin: float, end: float, names: tuple[str, ...] = _ALL) -> Figures:
+    start, p99 = max(_ten_seconds(measures, begin, end, names).items(), key=lambda each: each[1])
+    return {"freshness_p99_ms": round(1000 * p99, 1) if p99 else None, "from_second": start if p99 else None}
+
+
+def _step(plan: Plan, measures: Measures) -> Figures:
+    """The largest advertiser is fresh from the second after which no ten are stale. None if the last ten are."""
+    begin, end = plan.load.step_at, plan.load.duration
+    p99s = _ten_seconds(measures, begin, end, _LARGEST)
+    fresh_from = max((start + 1 for start, p99 in p99s.items() if not 0 < p99 <= _FRESH_S), default=int(begin))
+    return {
+        "second": round(begin),
+        "fresh_after_s": fresh_from - int(begin) if fresh_from in p99s else None,
+        "other_partitions_worst_10s_p99_ms": _worst(measures, begin, end, _OTHER_PARTITIONS)["freshness_p99_ms"],
+    }
 
 
 def _fault(plan: Plan, measures: Measures, index: int) -> Figures:
@@ -204,6 +225,9 @@ def figures_of(plan: Plan, measures: Measures, ledgers: list[Ledger]) -> Figures
         **({"large": _large(measures)} if plan.load.large_campaigns else {}),
         "floods": [_flood(plan, measures, index) for index in range(len(plan.load.floods))],
         "faults": [_fault(plan, measures, index) for index in range(len(plan.load.faults))],
+        **({"step": _step(plan, measures)} if plan.load.step else {}),
+        "worst_10s_largest": _worst(measures, 0, duration, _LARGEST) if ok else None,
+        "worst_10s_others": _worst(measures, 0, duration, _OTHERS) if ok else None,
         "worst_10s": _worst(measures, 0, duration) if ok else None,
         "freshness_ms": _latency(measures.overall("freshness")) if ok else None,
         "saved_events_per_cpu_second": _ratio(saved, live_cpu) if ok else None,

@@ -64,7 +64,8 @@ class Run:
             ruled_from = await enforce_rules(api, load.ahead, load.settle) if options.shard == 0 else 0.0
             await self._provide_history()
             marked_until = await self._seed_markers(api)
-            plan = Plan(load, options.seed, self._choose_start(ruled_from))
+            partitions = (await api.json("GET", "/v1/status"))["settings"]["partitions"] if load.step else 0
+            plan = Plan(load, options.seed, self._choose_start(ruled_from), partitions)
             say(f"seed {plan.seed}: measuring for {load.duration:g} s from {format_time(int(plan.start * 1000))}")
             async with asyncio.TaskGroup() as tasks:
                 for pattern, _ in self._markers():

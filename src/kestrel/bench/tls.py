@@ -22,16 +22,27 @@ def client_context() -> ssl.SSLContext:
         raise Invalid(f"can't load {path}, which {CA_VARIABLE} names: {error}") from None
 
 
-def certify_loopback(folder: Path) -> list[str]:
-    """Makes a certificate for 127.0.0.1, which this process and its children then trust. Returns the nodes' flags."""
-    certificate, key = folder.absolute() / "bench-tls.pem", folder.absolute() / "bench-tls.key"
+def files_in(folder: Path) -> tuple[Path, Path]:
+    """The certificate, which is its own authority, and its key."""
+    return folder.absolute() / "bench-tls.pem", folder.absolute() / "bench-tls.key"
+
+
+def certify(folder: Path, hosts: list[str]) -> None:
+    certificate, key = files_in(folder)
+    names = ",".join(f"IP:{host}" if host.replace(".", "").isdigit() else f"DNS:{host}" for host in hosts)
     command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-    command += ["-days", "30", "-subj", "/CN=kestrel bench", "-addext", "subjectAltName=IP:127.0.0.1"]
+    command += ["-days", "30", "-subj", "/CN=kestrel bench", "-addext", f"subjectAltName={names}"]
     folder.mkdir(parents=True, exist_ok=True)
     try:
         subprocess.run([*command, "-keyout", key, "-out", certificate], check=True, capture_output=True)
     except (OSError, subprocess.CalledProcessError) as error:
         raise Unavailable(f"--tls needs the openssl command to make a certificate: {error}") from None
+
+
+def certify_loopback(folder: Path) -> list[str]:
+    """Makes a certificate for 127.0.0.1, which this process and its children then trust. Returns the nodes' flags."""
+    certify(folder, ["127.0.0.1"])
+    certificate, key = files_in(folder)
     os.environ[CA_VARIABLE] = str(certificate)
     client_context.cache_clear()
     return [f"--tls-cert={certificate}", f"--tls-key={key}", f"--tls-ca={certificate}"]

@@ -68,7 +68,7 @@ async def _list(node: Host, request: ListAdvertisers) -> Advertisers:
 async def _counted(node: Host, partition: Partition, without: Container[str] = ()) -> set[str]:
     async def attempt() -> set[str]:
         names, timeline = with_live_counts(partition, END_OF_TIME), partition.timeline
-        visible = visible_blocks(timeline, timeline.floor, timeline.exact_until)
+        visible = visible_blocks(timeline, timeline.counts_floor, timeline.exact_until)
         blocks = [block for block in visible if block.name not in without]
         return names.union(await read_files(node, partition, "audit", blocks, named_in, blocks) if blocks else ())
 
@@ -77,7 +77,7 @@ async def _counted(node: Host, partition: Partition, without: Container[str] = (
 
 def _maybe_lost(timeline: Timeline) -> set[str]:
     """No block names an advertiser whose counts were all given up, and its windows must still show their mark."""
-    lost = inside(timeline.incomplete, timeline.floor, END_OF_TIME)
+    lost = inside(timeline.incomplete, timeline.counts_floor, END_OF_TIME)
     return {name for name, until in timeline.advertisers.items() if lost and lost[0][0] < until}
 
 

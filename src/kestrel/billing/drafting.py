@@ -192,7 +192,7 @@ def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: b
     verifiable = (charge for charge in charges.charges_of(invoice) if charge.start >= job.timeline.floor)
     epochs = sorted({number for charge in verifiable for _, _, number in charge.epochs})
     pinned = job.shared.holding(store, {*map(epoch_key, epochs)})
-    settled = job.timeline.settled if invoice.start < job.timeline.floor else None
+    settled = job.timeline.settled if invoice.start < job.timeline.counts_floor else None
     record = _record(store, job.partition, job.books, {name: encode(invoice)}, invoice.start, settled)
     return Booking(record, answer, unpinned=[each for each in epochs if epoch_key(each) not in pinned])
 

@@ -9,6 +9,7 @@ from functools import partial
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels, limits
 from kestrel.billing import leader, relay
@@ -16,7 +17,7 @@ from kestrel.billing.books import Period, no_such_invoice, partition_in
 from kestrel.billing.evidence import Cursor
 from kestrel.billing.spend import endpoint as spend
 from kestrel.cluster.issued import author_of, sees_authors
-from kestrel.errors import Invalid
+from kestrel.errors import Conflict, Invalid, Unconfirmed
 from kestrel.hints import IF_DONE, VERSION_HEADER
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Reply, Request
@@ -94,9 +95,24 @@ async def _write_rates(
             async with large if len(request.body) > limits.MIB else contextlib.nullcontext():
                 write = leader.SetRates(partition, advertiser, bytes(request.body), by, version, edits, if_done)
                 with contextlib.suppress(leader.BooksChanged):
-                    answer = await source.ask_leader(node, partition, write, relay.Document, repeat=repeat)
-                    return relay.reply(node, answer)
+                    return relay.reply(node, await _write_once(node, write, repeat))
     raise leader.contended(advertiser)
+
+
+async def _write_once(node: Host, write: leader.SetRates, repeat: bool) -> relay.Document:
+    """Raises `BooksChanged` only if it had no effect. Writing twice could undo another's change, or add a date."""
+    try:
+        return await source.ask_leader(node, write.partition, write, relay.Document, repeat=write.if_done)
+    except Unconfirmed as lost:
+        if not repeat or write.if_done:
+            raise
+        with contextlib.suppress(leader.BooksChanged):
+            return await source.ask_leader(node, write.partition, write, relay.Document)
+        try:
+            check = replace(write, seen=None, if_done=True)
+            return await source.ask_leader(node, write.partition, check, relay.Document)
+        except Conflict:
+            raise lost from None
 
 
 async def _issue(node: Host, request: Request) -> Reply:

@@ -34,7 +34,6 @@ from kestrel.counting.columns import SCHEMA as EVENT
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.fields import NamedFields
-from kestrel.counting.figures import sum_text
 from kestrel.counting.schedule import piece_ranges
 from kestrel.errors import Damaged, NotFound
 from kestrel.limits import EVIDENCE_RECORDS
@@ -210,11 +209,12 @@ def _values(schedule: Schedule, minutes: Period, minute: NDArray[np.int64], reco
         for kind, field in piece.sums.items():
             some = np.flatnonzero((minute >= start) & (minute < end) & pc.equal(records["type"], kind).to_numpy())
             amounts[some] = _amounts(records.take(some), piece, field) if len(some) else 0
-    return pa.array([None if amount < 0 else sum_text(amount) for amount in amounts.tolist()], pa.string())
+    millionths = pa.array(amounts, mask=amounts < 0).cast(pa.decimal128(38, 0))
+    return millionths.view(pa.decimal128(38, 6)).cast(pa.string())
 
 
 def _amounts(records: pa.Table, epoch: Epoch, field: str) -> NDArray[np.int64]:
-    return NamedFields(Columns.from_arrow(records), epoch).amounts(field, np.arange(len(records)))
+    return NamedFields(Columns.from_arrow(records), epoch).amounts(field, np.ones(len(records), np.bool_))
 
 
 def write_page(store: FileStore, job: Job) -> Pieces:

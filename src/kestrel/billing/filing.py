@@ -92,12 +92,11 @@ def plan_filing(timeline: Timeline, partition: int) -> Filing | None:
         len(value) for books in timeline.books.values() for key, value in books.entries.items() if key != RATES_KEY
     )
     volumes, filed = timeline.select("books"), days.filed_until(timeline)
-    if size < UNFILED_BYTES and timeline.settled == timeline.final_until and len(_to_merge(volumes, 0)) < LOOSE_VOLUMES:
+    final = timeline.fileable_until
+    if size < UNFILED_BYTES and timeline.settled == final and len(_to_merge(volumes, 0)) < LOOSE_VOLUMES:
         return None
-    first = min(
-        (block.start for block in visible_blocks(timeline, filed, timeline.final_until)), default=timeline.final_until
-    )
-    until = min(timeline.final_until, max(filed, first) + MOST_MINUTES)
+    first = min((block.start for block in visible_blocks(timeline, filed, final)), default=final)
+    until = min(final, max(filed, first) + MOST_MINUTES)
     blocks = visible_blocks(timeline, timeline.kept, until)
     return Filing(partition, outline(timeline, 0, 0), until, blocks, volumes, View.of_all(timeline))
 

@@ -34,7 +34,7 @@ from kestrel.http.tokens import Author
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import check_kept
+from kestrel.serving.windows import check_raw
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import plan_slowly
 from kestrel.timeline.records import Book
@@ -173,7 +173,8 @@ class Clerk:
             books, is_sure = View.of(timeline, request.advertiser), age is not None and age <= limits.STALE_AFTER_MS
             if request.seen not in (None, books.version):
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
-            pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
+            now, floor = _now(partition), timeline.counts_floor
+            pricing = drafting.Pricing(request.partition, books, request.by, now, is_sure, floor)
             pricing = replace(pricing, if_done=request.if_done, level=timeline.level, types=all_types(timeline.change))
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = lane_of(partition, request.advertiser, len(request.body))
@@ -304,16 +305,16 @@ class Clerk:
         async def add(minutes: Period, epoch: int, so_far: bytes) -> bytes:
             await await_deferred(partition)
             timeline = partition.timeline
-            check_kept(timeline.floor, minutes[0])
+            check_raw(timeline, minutes[0])
             timeline.check_recountable(*minutes, advertiser)
-            files = [*timeline.archives_around(*minutes), *timeline.select("block", *minutes)]
+            files = [*timeline.archives_around(*minutes), *timeline.campaign_blocks(*minutes)]
             shared, exempt = View.of(timeline, SHARED), {epoch: timeline.exempt.get(epoch, ())}
             job = verifying.Recount(timeline.settings, files, advertiser, minutes, epoch, exempt, shared, basis)
             async with self._node.workers.turn("audit", advertiser):
                 read = files + shared.volumes
                 return await read_files(self._node, partition, "audit", read, verifying.add_recount, job, so_far)
 
-        check_kept(partition.timeline.floor, basis.period[0])
+        check_raw(partition.timeline, basis.period[0])
         total = verifying.NOTHING_COUNTED
         for start, end, epoch in basis.epochs:
             for minutes in await plan_slowly(partition.timeline, [(start, end)]):

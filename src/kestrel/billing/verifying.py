@@ -71,7 +71,7 @@ def recount_billable(
     starts: list[int],
 ) -> dict[int, Billable]:
     """`starts` holds the first minutes of the period's parts, by which the result is keyed."""
-    counts = checked_recount(store, settings, files, advertiser, start, end, epoch, through).counts
+    counts = checked_recount(store, settings, files, advertiser, start, end, epoch.without_views(), through).counts
     in_parts = counts.at(np.array(starts).take(np.searchsorted(starts, counts.minute, "right") - 1))
     parts: Parts = {}
     for (_, campaign, first), tally in in_parts.collapse(np.add).tallies().items():

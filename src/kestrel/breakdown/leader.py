@@ -14,7 +14,7 @@ from kestrel.errors import Expired
 from kestrel.serving import source
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import check_kept
+from kestrel.serving.windows import check_raw
 from kestrel.settings import Settings
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import extents_in, records_until, survey
@@ -107,7 +107,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
         timeline.check_counted(start, end)
         snapshot, exact_until = _snapshot(timeline, question, timeline.as_of), timeline.exact_until
         exact, in_force, live = (start, min(end, exact_until)), timeline.in_force.number, []
-        blocks = visible(timeline.select("block", *exact), timeline.schedule, *exact)
+        blocks = visible(timeline.campaign_blocks(*exact), timeline.schedule, *exact)
         for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):
             if partition.timeline.exact_until > minute or partition.timeline.in_force.number != in_force:
                 raise Superseded("windows became exact, or got new rules, while they were being read; try again")
@@ -131,7 +131,7 @@ def _check_readable(timeline: Timeline, question: Question) -> None:
 
 
 def _check_counts(timeline: Timeline, question: Question) -> None:
-    check_kept(timeline.floor, question.start)
+    check_raw(timeline, question.start)
     if lost := timeline.incomplete_in(question.start, question.end):
         raise Expired(
             f"an accepted loss may have left the counts from {format_minute(lost[0][0])} to "

@@ -43,7 +43,7 @@ async def list_emptied(node: Host, partition: Partition, replay: Replay, lane: L
 
     async def write_day(start: int, end: int) -> tuple[FileRef, ...]:
         timeline = partition.timeline
-        blocks, schedule = timeline.select("block", start, end), outline(timeline.schedule, start, end)
+        blocks, schedule = timeline.campaign_blocks(start, end), outline(timeline.schedule, start, end)
         if not any(block.version > since for block, _ in visible(blocks, schedule, start, end)):
             return ()
         job = write_emptied, partition.number, blocks, schedule, number, start, end

@@ -67,7 +67,7 @@ def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]
         lines += [
             b"%b%b%b}\n"
             % (opening, labels[window, windows.marks.get(window, _NO_MARK)], encode(_tallies(rows, summed.get(window))))
-            for window, rows in sorted(windows.campaigns.items())
+            for window, rows in sorted(windows.finish().items())
         ]
         if windows.end < source.windows:
             return b"".join(lines), replace(part, advertiser=advertiser, minute=part.start + windows.end * step)
@@ -164,35 +164,46 @@ class _Windows:
 
     def __init__(self, prefix: bytes, first: int, end: int) -> None:
         self._prefix, self._first, self.end = prefix, first, end
-        self.campaigns: dict[int, dict[Space, dict[str, Sequence[int]]]] = defaultdict(lambda: defaultdict(dict))
         self.marks: dict[int, tuple[int, int]] = {}
-        self._counts = 0
-
-    @property
-    def rows(self) -> int:
-        return self._counts + _LABEL_ROWS * len(self.campaigns)
+        self._pieces: list[tuple[str | Space, Series]] = []
+        self._room = 2 * PAGE_ROWS
+        self.rows = 0
 
     def add(self, kind: str | Space, rows: Series) -> None:
-        rows = rows.during(self._first, self.end)
-        windows, values = rows.minute.tolist(), rows.values.tolist()
-        if kind == "marks":
-            for window, mark in zip(windows, zip(*values, strict=True), strict=True):
-                self.marks[window] = max(mark, self.marks.get(window, _NO_MARK))
-        elif kind == "emptied":
-            for window in windows:
-                self.campaigns.setdefault(window, defaultdict(dict))
-        elif isinstance(kind, Space):
-            names = [key[len(self._prefix) :].decode() for key in rows.keys]
-            for window, key, counts in zip(windows, rows.key.tolist(), zip(*values, strict=True), strict=True):
-                campaigns, name = self.campaigns[window][kind], names[key]
-                self._counts += name not in campaigns
-                campaigns[name] = [*map(add, campaigns[name], counts)] if name in campaigns else counts
-        if self.rows > PAGE_ROWS:
-            for window in sorted(self.campaigns, reverse=True)[:-1]:
-                self._counts -= sum(map(len, self.campaigns.pop(window).values()))
-                self.end = window
-                if self.rows <= PAGE_ROWS:
-                    break
+        if len(rows := rows.during(self._first, self.end)):
+            self._pieces.append((kind, rows := rows.collapse(np.add) if isinstance(kind, Space) else rows))
+            self._room -= len(rows)
+            if self._room < 0:
+                self._shorten()
+
+    def _shorten(self) -> None:
+        windows, counts = np.unique(np.concatenate([rows.minute for _, rows in self._pieces]), return_counts=True)
+        rows_until = (counts + _LABEL_ROWS).cumsum()
+        if (kept := max(1, int(rows_until.searchsorted(PAGE_ROWS, "right")))) < len(windows):
+            self.end = int(windows[kept])
+            self._pieces = [(kind, own) for kind, rows in self._pieces if len(own := rows.during(0, self.end))]
+        self._room = max(PAGE_ROWS, int(rows_until[kept - 1]))
+
+    def finish(self) -> dict[int, dict[Space, dict[str, Sequence[int]]]]:
+        """The rows of each window. Only those that are sent become objects."""
+        found: dict[int, dict[Space, dict[str, Sequence[int]]]] = defaultdict(lambda: defaultdict(dict))
+        if (1 + _LABEL_ROWS) * sum([len(rows) for _, rows in self._pieces]) > PAGE_ROWS:
+            self._shorten()
+        for kind, rows in self._pieces:
+            windows, values = rows.minute.tolist(), zip(*rows.values.tolist(), strict=True)
+            if kind == "marks":
+                for window, mark in zip(windows, values, strict=True):
+                    self.marks[window] = max(mark, self.marks.get(window, _NO_MARK))
+            elif kind == "emptied":
+                for window in windows:
+                    found.setdefault(window, defaultdict(dict))
+            elif isinstance(kind, Space):
+                names = [key[len(self._prefix) :].decode() for key in rows.keys]
+                for window, key, counts in zip(windows, rows.key.tolist(), values, strict=True):
+                    campaigns, name = found[window][kind], names[key]
+                    campaigns[name] = [*map(add, campaigns[name], counts)] if name in campaigns else counts
+        self.rows = sum([len(rows) for _, rows in self._pieces]) + _LABEL_ROWS * len(found)
+        return found
 
 
 class _Labels(dict[tuple[int, tuple[int, int]], bytes]):

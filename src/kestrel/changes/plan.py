@@ -25,7 +25,7 @@ def resume(timeline: Timeline, scope: Scope, place: Place) -> Place:
     """Goes on with the pass, or begins one. If there is nothing to send, that pass has already ended."""
     if place.seen > timeline.position or timeline.has_lost(place.seen):
         raise CursorLost("the cluster was restored from a backup, or has lost records that this cursor covers")
-    if place.seen and place.seen_minute < timeline.floor:
+    if place.seen and place.seen_minute < timeline.counts_floor:
         raise CursorLost("this cursor is older than retention")
     place = replace(place, seen=timeline.position, seen_minute=timeline.time // MINUTE_MS)
     if place.slice is None:
@@ -46,7 +46,7 @@ def _recounted(timeline: Timeline, since: int) -> list[Range]:
 
 def _above_floor(timeline: Timeline, scope: Scope, place: Place, start: int) -> tuple[Place, int]:
     """Where a pass goes on from that minute. It notes what has changed in the minutes that it must leave out."""
-    start, floor, done = max(start, scope.round_down(scope.start)), scope.round_up(timeline.floor), place.done
+    start, floor, done = max(start, scope.round_down(scope.start)), scope.round_up(timeline.counts_floor), place.done
     first = max(start, scope.round_down(min(first_revised(timeline.revisions, done.position), done.exact_until)))
     if done.exact_until and first < floor:
         place = replace(place, expired=(*place.expired, (first, floor)))
@@ -73,7 +73,7 @@ def next_slice(timeline: Timeline, scope: Scope, place: Place, start: int) -> Pl
 
 def _extents(timeline: Timeline, start: int, end: int, since: int | None) -> list[Range]:
     """The minutes of each file that can show a change: of the blocks that are newer than `since`, or else of all."""
-    blocks = [block for block in timeline.select("block", start, end) if block.version > (since or 0)]
+    blocks = [block for block in timeline.campaign_blocks(start, end) if block.version > (since or 0)]
     shown = visible(blocks, timeline.schedule, start, end)
     shown += [(file, (start, end)) for file in timeline.select("emptied", start, end) if since is None]
     return [(max(file.start, low), min(file.end, high)) for file, (low, high) in shown]
@@ -85,7 +85,7 @@ def _erased(timeline: Timeline, place: Place, start: int, end: int) -> list[Rang
 
 
 def reading_of(timeline: Timeline, scope: Scope, place: Place, part: Slice) -> Reading:
-    shown = visible(timeline.select("block", part.start, part.end), timeline.schedule, part.start, part.end)
+    shown = visible(timeline.campaign_blocks(part.start, part.end), timeline.schedule, part.start, part.end)
     emptied = timeline.select("emptied", part.start, part.end) if part.whole else []
     files = [*dict.fromkeys(block for block, _ in shown), *emptied]
     erased = _erased(timeline, place, part.start, part.end) if part.whole else []

@@ -89,6 +89,8 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     add("--zipf", type=_within(0, 4), default=1.0, help="the exponent of the skew (default: 1)")
     add("--whale", type=share, default=0.0, metavar="SHARE", help="of the events, moved to one advertiser")
     add("--whale-moves", type=_seconds, default=0, metavar="EVERY", help="how often another advertiser is the whale")
+    add("--step", type=_within(0), default=0.0, metavar="RATE", help="more events a second, all on one campaign")
+    add("--step-at", type=_seconds, default="10s", metavar="AFTER", help="when those begin (default: %(default)s)")
     add("--clicks", type=share, default=0.02, metavar="SHARE", help="default: 0.02")
     add("--ids", choices=("uuid", "long", "numeric"), default="uuid", help="long ids have 128 bytes")
     add("--extra-bytes", type=_within(0, 60_000, whole=True), default=0, metavar="N", help="of unknown fields")
@@ -166,12 +168,14 @@ def _load(args: argparse.Namespace) -> plan.Load:
         floods=args.flood,
         flood_clients=args.flood_clients,
         faults=args.faults,
+        step=args.step,
+        step_at=args.step_at if args.step else 0.0,
     )
 
 
 def nodes_for(args: argparse.Namespace, load: plan.Load) -> int:
     """A node has one core for its live work, so a larger load needs more of them."""
-    return int(args.nodes or 3 * math.ceil(load.rate / 200_000))
+    return int(args.nodes or 3 * math.ceil((load.rate + load.step) / 200_000))
 
 
 def _check(args: argparse.Namespace, load: plan.Load) -> None:
@@ -192,6 +196,7 @@ def _check(args: argparse.Namespace, load: plan.Load) -> None:
         "--duration must give each of several floods a multiple of 10s, and be 5m at most": (
             len(load.floods) > 1 and (load.turn % 10 or load.duration > 300)
         ),
+        "--step-at must be within --duration": load.step_at >= load.duration,
         "--pid goes with --url": args.pid and not args.url,
         "--kill-at must be within --duration": args.kill_at is not None and args.kill_at >= load.duration,
         "--kill-node counts from 0, and must be less than --nodes": args.kill_node >= nodes_for(args, load),

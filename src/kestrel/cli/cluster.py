@@ -29,7 +29,7 @@ from kestrel.cluster.secret_files import read_secret
 from kestrel.control.status import WRITTEN_OFF, Status
 from kestrel.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from kestrel.keyring import fingerprint
-from kestrel.timeline.stripes import MOST_STRIPES
+from kestrel.timeline.stripes import MOST_STRIPES, home_of
 from kestrel.times import parse_duration
 
 _POLL_S = 0.5
@@ -200,16 +200,24 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
             "Bring a replica back if you can; otherwise add --accept-loss"
         )
     timeout_ms = parse_duration(args.timeout, "--timeout")
-    if args.all:
-        args.partitions = [number for number, each in _status(client).logs().items() if each.state == "unavailable"]
-        if not args.partitions:
-            raise Conflict("no partition is unavailable, so there is no need to risk any events")
+
+    def unheard() -> str:
+        logs = [number for number, each in _status(client).logs().items() if each.state == "unknown"]
+        homes = [home for home in map(home_of, logs) if args.all or home in args.partitions]
+        return _first([f"the coordinator has yet to hear from partition {home}" for home in homes])
+
+    _poll(unheard, timeout_ms)  # An order that left one of a partition's logs out would not bring it back.
+    unavailable = [number for number, each in _status(client).logs().items() if each.state == "unavailable"]
+    if args.all and not unavailable:
+        raise Conflict("no partition is unavailable, so there is no need to risk any events")
+    named, stopped = args.partitions, [log for log in unavailable if args.all or home_of(log) in args.partitions]
+    args.partitions = stopped + [log for log in named if log not in (*stopped, *map(home_of, stopped))]
     for partition in args.partitions:
         try:
             client.call("POST", f"/v1/partitions/{partition}/trust-disks")
         except (Conflict, NotFound):
-            # With --all, this log has recovered since it was listed, or is a stripe that an earlier order has ended.
-            if not args.all:
+            # Otherwise this log has recovered since it was listed, or is a stripe that an earlier order has ended.
+            if partition in named:
                 raise
 
     def obstacle() -> str:
@@ -223,7 +231,7 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
         return f"the order stands, but partition {down[0]} has no leader yet, {needs}. " + ". ".join(causes)
 
     _poll(obstacle, timeout_ms)
-    for partition in args.partitions:
+    for partition in dict.fromkeys(map(home_of, args.partitions)):
         say(f"Partition {partition} goes on with the replicas that are left.")
 
 

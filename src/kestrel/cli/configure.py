@@ -16,7 +16,8 @@ _NAMED = 20
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--retention", metavar="TIME", help="how long events and counts are kept; a cut deletes the older ones at once")
+    add("--retention", metavar="TIME", help="how long events are kept; a cut deletes the older ones at once")
+    add("--counts-retention", metavar="TIME", help="how long counts, sums and views are kept; at first, as events are")
     add("--lateness", metavar="TIME", help="how long a window stays open after its end")
     add("--add-type", action="append", default=[], metavar="NAME", help="take another type of event, for good")
     add("--yes", action="store_true", help="cut retention without being asked")
@@ -24,11 +25,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(client: Client, args: argparse.Namespace) -> None:
-    if args.retention is None and args.lateness is None and not args.add_type:
-        raise Invalid("give --retention, --lateness or --add-type")
+    if {args.retention, args.counts_retention, args.lateness} == {None} and not args.add_type:
+        raise Invalid("give --retention, --counts-retention, --lateness or --add-type")
 
     def post(version: int | None = None, **flags: bool) -> Outcome:
-        order = NewSettings(args.lateness, args.retention, add_types=args.add_type, **flags)
+        order = NewSettings(
+            args.lateness, args.retention, add_types=args.add_type, counts_retention=args.counts_retention, **flags
+        )
         answer = client.call("POST", "/v1/settings", order, silence=SEARCH_S + 60, version=version)
         return msgspec.convert(answer, Outcome)
 
@@ -45,6 +48,9 @@ def run(client: Client, args: argparse.Namespace) -> None:
         ) from None
     before, after = preview.before, outcome.after
     say(f"Retention is {after.retention}, and lateness {after.lateness}. History begins at {outcome.floor}.")
+    if after.counts_retention:
+        say(f"Counts, sums and the keys of views are kept for {after.counts_retention}.")
+        say(f"Raw events begin at {outcome.raw_floor}.")
     if parse_duration(after.lateness) > parse_duration(before.lateness):
         say("No window reopens, so none closes until the new lateness has caught up.")
     if args.add_type:
@@ -59,8 +65,14 @@ def run(client: Client, args: argparse.Namespace) -> None:
 
 
 def _confirm(preview: Outcome, loss: Loss, args: argparse.Namespace) -> None:
-    say(f"Cutting retention from {preview.before.retention} to {preview.after.retention} can't be undone.")
-    say(f"All events and counts before {preview.floor} will be deleted. Invoices stay.")
+    before, after = preview.before, preview.after
+    cuts = {"retention": (before.retention, after.retention)}
+    if after.counts_retention:
+        cuts["the retention of counts"] = before.counts_retention or before.retention, after.counts_retention
+    for name, (old, new) in cuts.items():
+        if parse_duration(new) < parse_duration(old):
+            say(f"Cutting {name} from {old} to {new} can't be undone.")
+    say(f"This deletes {preview.expiring}. Invoices stay.")
     size = f"{loss.bytes / 1e9:,.3f} GB in each copy"
     say(f"That frees up to {plural(loss.files, 'file')} with {plural(loss.events, 'event')}, {size}.")
     if loss.unbilled:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-from kestrel.cli.demotraffic import RATES, VICTIM, VISITS_A_MINUTE, Event, Traffic
+from kestrel.cli.demotraffic import MEASURES, RATES, VICTIM, VISITS_A_MINUTE, Event, Traffic
 from kestrel.cli.output import say
 from kestrel.client import AsyncClient, Window
 from kestrel.client.tasks import task_group
@@ -45,6 +45,7 @@ class Story:
 
     async def tell(self, once: bool) -> None:
         await self._introduce()
+        self._now = now_ms() // MINUTE_MS  # The minute that is watched as it turns exact must still be open.
         async with task_group() as tasks:
             live = tasks.create_task(self._send_live())
             invoice = await self._plot(tasks.create_task(self._point_out_exact()))
@@ -53,6 +54,7 @@ class Story:
             else:
                 self._narrate("Traffic keeps flowing until Ctrl-C. To look around, try:")
                 say(f"      kestrel counts {VICTIM} --follow --dir {self._data}")
+                say(f"      kestrel counts {VICTIM} --view audience --step total --dir {self._data}")
                 say(f"      kestrel breakdown --by publisher,ip --from 7d --top 20 --dir {self._data}")
                 say(f"      kestrel invoice evidence {invoice} -o evidence.csv --dir {self._data}")
 
@@ -65,6 +67,9 @@ class Story:
             say(line)
 
     async def _introduce(self) -> None:
+        await self._client.call("POST", "/v1/settings", {"add_types": ["conversion"]})
+        since = {"replay_from": format_minute(self._first - DAY_MINUTES), "note": "Sums and a view"}
+        await self._epoch_reaches(await self._order(MEASURES | since), "active")
         for advertiser, rates in RATES.items():
             await self._client.call("PUT", f"/v1/advertisers/{advertiser}/rates", rates)
         own = await self._client.call("POST", "/v1/tokens", {"kind": "advertiser", "advertiser": VICTIM})
@@ -80,6 +85,10 @@ class Story:
         await self._seed()
         first = await self._invoice(self._first, self._billed_until)
         self._narrate(f"{VICTIM} is invoiced for the week: {first['total']} {first['currency']}.")
+        conversions = sum(line.get("types", {}).get("conversion", {}).get("count", 0) for line in first["lines"])
+        self._narrate(
+            f"That bills each impression at its own auction price, the clicks, and {conversions:,} conversions."
+        )
         await asyncio.sleep(CALM_S)
         self._attacking = True
         self._narrate(f"The clicks of {VICTIM} look odd. Watch its click rate.")

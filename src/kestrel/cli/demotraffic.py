@@ -16,20 +16,32 @@ CAMPAIGNS = {
     "lumen-travel": ("city breaks", "ski week", "last minute"),
 }
 RATES = {
-    VICTIM: {"currency": "USD", "cpm": "2.50", "cpc": "0.40", "campaigns": {"retargeting": {"cpc": "0.55"}}},
+    VICTIM: {
+        "currency": "USD",
+        "cpc": "0.40",
+        "prices": {"impression": {"of_sum": "0.001"}, "conversion": {"each": "3"}},
+        "campaigns": {"retargeting": {"cpc": "0.55"}},
+    },
     "harbor-coffee": {"currency": "USD", "cpm": "1.80", "cpc": "0.25"},
     "lumen-travel": {"currency": "EUR", "tz": "Europe/Berlin", "cpm": "4.00", "cpc": "0.90"},
 }
+MEASURES = {
+    "sums": {"impression": "price", "conversion": "revenue"},
+    "views": {"audience": ["country", "device"]},
+}
+"""An impression's `price` is what its auction asks for a thousand."""
 CLICK_RATE = 0.02
+CONVERSION_RATE = 0.2
 VISITS_A_MINUTE = 120
 _PAIRS = [(advertiser, campaign) for advertiser, campaigns in CAMPAIGNS.items() for campaign in campaigns]
 _WEIGHTS = [1 / (rank + 2) for rank in range(len(_PAIRS))]
 _PUBLISHERS = ("daily-news.example", "recipes.example", "weather.example", "games.example")
-_BROWSERS = (
-    "Mozilla/5.0 (iPhone) Safari/605.1",
-    "Mozilla/5.0 (Windows NT 10.0) Chrome/140.0",
-    "Mozilla/5.0 Firefox/143.0",
-)
+_DEVICES = {
+    "Mozilla/5.0 (iPhone) Safari/605.1": "phone",
+    "Mozilla/5.0 (Windows NT 10.0) Chrome/140.0": "desktop",
+    "Mozilla/5.0 (Android 16; Mobile) Firefox/143.0": "phone",
+}
+_COUNTRIES = {"US": 8, "DE": 4, "GB": 3, "FR": 2, "CA": 1, "NL": 1}
 
 Event = dict[str, Any]
 
@@ -39,12 +51,14 @@ class Traffic:
         self._random = random.Random()
 
     def visit(self, time: int) -> Iterator[Event]:
-        """An impression, and now and then its click."""
+        """An impression, now and then its click, and after some clicks a purchase."""
         advertiser, campaign = self._random.choices(_PAIRS, _WEIGHTS)[0]
         impression = self._event("impression", advertiser, campaign, time, self._random.choice(_PUBLISHERS))
         yield impression
         if self._random.random() < CLICK_RATE:
             yield {**impression, "type": "click"}
+            if self._random.random() < CONVERSION_RATE:
+                yield {**impression, "type": "conversion", "revenue": f"{self._random.uniform(20, 180):.2f}"}
 
     def bot(self, time: int) -> Iterator[Event]:
         """A bot clicks on everything that it is shown."""
@@ -69,6 +83,7 @@ class Traffic:
         return minute * MINUTE_MS + self._random.randrange(MINUTE_MS)
 
     def _event(self, kind: str, advertiser: str, campaign: str, time: int, publisher: str) -> Event:
+        browser = self._random.choice([*_DEVICES])
         return {
             "id": self._random.randbytes(12).hex(),
             "type": kind,
@@ -77,6 +92,9 @@ class Traffic:
             "time": time,
             "user": f"u{self._random.randrange(50_000)}",
             "ip": f"198.51.100.{self._random.randrange(256)}",
-            "user_agent": self._random.choice(_BROWSERS),
+            "user_agent": browser,
             "publisher": publisher,
+            "price": f"{self._random.lognormvariate(0.8, 0.5):.2f}",
+            "country": self._random.choices([*_COUNTRIES], [*_COUNTRIES.values()])[0],
+            "device": _DEVICES[browser],
         }

@@ -26,7 +26,7 @@ from kestrel.settings import MINUTE_MS
 from kestrel.times import parse_minute
 
 PAGE_S = 600.0
-_SUMMED_BY = ["campaign", "type", "cpm", "cpc", "value"]
+_SUMMED_BY = ["campaign", "type", "cpm", "cpc"]
 _SUM_OF = "millionths in the sum of "
 
 Json = dict[str, Any]
@@ -117,10 +117,11 @@ class Sums:
             if row["verdict"] == "valid" and row["cpm"] is not None:
                 self._priced[*key, Decimal(row["cpm"]), Decimal(row["cpc"])] += row["count_all"]
         if "value" in page.column_names:
-            valid = page.filter(pc.equal(page["verdict"], "valid")).select(_SUMMED_BY).drop_null()
-            for row in valid.group_by(_SUMMED_BY, use_threads=False).aggregate([([], "count_all")]).to_pylist():
+            valid = page.select([*_SUMMED_BY, "value"]).filter(pc.equal(page["verdict"], "valid")).drop_null()
+            valid = valid.append_column("amount", valid["value"].cast(pa.decimal128(38, 6)))
+            for row in valid.group_by(_SUMMED_BY, use_threads=False).aggregate([("amount", "sum")]).to_pylist():
                 summed = row["campaign"], _SUM_OF + row["type"], Decimal(row["cpm"]), Decimal(row["cpc"])
-                self._priced[summed] += row["count_all"] * _millionths(row["value"])
+                self._priced[summed] += _millionths(f"{row['amount_sum']:f}")
 
     def check(self, invoice: Json, period: str) -> None:
         if period == invoice["id"]:

@@ -12,6 +12,7 @@ import argparse
 import asyncio
 import codecs
 import fcntl
+import gc
 import sys
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import aclosing, contextmanager
@@ -69,6 +70,7 @@ def run(args: argparse.Namespace) -> int:
         raise Invalid("only CSV can have a byte-order mark; leave out --bom")
     if args.changes != bool(args.state):
         raise Invalid("--changes and --state FILE go together")
+    gc.set_threshold(200_000)  # An answer is that many objects without cycles, which each collection would visit.
     if args.changes:
         with _alone_with(args.state):
             asyncio.run(_export_changes(args))

@@ -102,10 +102,11 @@ def configure(args: argparse.Namespace) -> NodeConfig:
     )
 
 
-def _spread_above() -> int:
-    text = os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "0"
+def _spread_above() -> int | None:
+    if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "auto") == "auto":
+        return None
     if not (text.isdecimal() and len(text) < 10):
-        raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use a number of events a second, like 300000")
+        raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use auto, 0 for never, or a number of events a second")
     return int(text)
 
 

@@ -35,7 +35,7 @@ from kestrel.cli.listfile import as_sent, read_edits
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.rulesfile import read_rules
-from kestrel.cli.types import describe_types
+from kestrel.cli.types import added_types, describe_types, events_of
 from kestrel.client import Client
 from kestrel.errors import Conflict, Expired, Invalid, KestrelError
 from kestrel.times import format_minute
@@ -293,18 +293,19 @@ def _print_preview(preview: dict[str, Any], epoch: Epoch) -> None:
     if not preview["rules"]:
         return
     current = preview["current"]
-    say(
-        f"What the changed rules catch. Current traffic, since {current['from']}, has "
-        f"{plural(current['impressions'], 'impression')} and {plural(current['clicks'], 'click')}."
+    *traffic, last = (
+        plural(current["impressions"], "impression"),
+        plural(current["clicks"], "click"),
+        *describe_types(current),
     )
+    say(f"What the changed rules catch. Current traffic, since {current['from']}, has {', '.join(traffic)} and {last}.")
+    rows = [
+        (each["rule"], among, each[key]) for each in preview["rules"] for key, among in CATCHES.items() if each[key]
+    ]
+    added = added_types(counts for _, _, counts in rows)
     print_table(
-        ("rule", "among", ">impressions", ">clicks"),
-        (
-            (each["rule"], among, each[key]["impressions"], each[key]["clicks"])
-            for each in preview["rules"]
-            for key, among in CATCHES.items()
-            if each[key]
-        ),
+        ("rule", "among", ">impressions", ">clicks", *(f">{name}" for name in added)),
+        ((rule, among, *events_of(counts, added)) for rule, among, counts in rows),
     )
 
 
@@ -317,13 +318,13 @@ def _print_changes(preview: dict[str, Any]) -> None:
         f"{plural(preview['advertisers_affected'], 'advertiser')} affected."
     )
     if preview["advertisers"]:
+        added = added_types(preview["advertisers"])
         print_table(
-            ("advertiser", ">impressions", ">clicks", ">money"),
+            ("advertiser", ">impressions", ">clicks", *(f">{name}" for name in added), ">money"),
             (
                 (
                     each["advertiser"],
-                    f"{each['impressions']:+,}",
-                    f"{each['clicks']:+,}",
+                    *(f"{events:+,}" for events in events_of(each, added)),
                     f"{each['amount']} {each['currency']}" if each["currency"] else "no rates",
                 )
                 for each in preview["advertisers"]

@@ -55,6 +55,7 @@ class Counts(TypedDict):
     cursor: int
     exact_until: str
     floor: NotRequired[str]
+    raw_floor: NotRequired[str]
     ranked: NotRequired[int]
     fields: NotRequired[list[str]]
     replayed_through: NotRequired[int]

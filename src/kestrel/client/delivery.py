@@ -1,5 +1,6 @@
 """Gets events into the log: posts a body, and sends again only what was refused or unconfirmed, byte for byte."""
 
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -92,6 +93,8 @@ class Parcel:
         self.retry_after = 0.0
         self.answered = False
         """Whether a gateway has named the outcome of each event."""
+        self.is_cut_short = False
+        """Whether the last answer came at a deadline of its own asking. That is no refusal."""
 
     @classmethod
     def of(cls, events: Sequence[bytes]) -> "Parcel":
@@ -115,14 +118,15 @@ class Parcel:
                 raise Undelivered(message, self.unsent()) from self.obstacle
         return self.delivery
 
-    async def attempt(self, transport: Transport, patient: bool = False) -> None:
+    async def attempt(self, transport: Transport, patient: bool = False, hurried: bool = False) -> None:
         """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token.
 
         If `patient`, an answer that suggests a wrong address is an obstacle too: a proxy may give it for a moment.
+        If `hurried`, it doesn't wait for a partition that takes much longer than usual.
         """
-        self.retry_after = 0.0
+        self.retry_after, self.is_cut_short = 0.0, False
         try:
-            await self._post(transport)
+            await self._post(transport, transport.haste.wait if hurried else None)
         except TooLarge as error:
             await self._post_halves(transport, str(error), patient)
         except (Unavailable, Overloaded) as error:
@@ -132,18 +136,24 @@ class Parcel:
                 raise
             self.obstacle = Unavailable(str(error))
 
-    async def _post(self, transport: Transport) -> None:
-        request = Request("POST", "/v1/events", body=self.body, content_type="application/x-ndjson")
+    async def _post(self, transport: Transport, wait: str | None) -> None:
+        request = Request("POST", "/v1/events", {"wait": wait}, self.body, "application/x-ndjson")
+        began = time.monotonic()
         reply = await transport.exchange(request)
         self.retry_after = reply.retry_after
         try:
             outcomes = msgspec.json.decode(reply.body, type=_Outcomes)
         except msgspec.DecodeError:
-            raise reply.error() from None
+            if not (wait and type(reply.error()) is Invalid):
+                raise reply.error() from None
+            transport.haste.note_unknown()
+            return await self._post(transport, None)
         again = sorted(outcomes.refused + outcomes.unconfirmed)
         if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
             raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
-        self.answered = True
+        self.answered, self.is_cut_short = True, bool(wait and outcomes.unconfirmed)
+        if (outcomes.saved or outcomes.pending) and not (self.is_cut_short or request.in_doubt):
+            transport.haste.note(time.monotonic() - began, is_complete=not again)
         events = self.unsent() if again or outcomes.rejected else []
         self.delivery.saved += outcomes.saved
         if outcomes.receipt is not None:

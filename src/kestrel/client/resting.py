@@ -2,8 +2,6 @@
 
 import msgspec
 
-from kestrel.client.watchdog import LEADERLESS_S
-
 FORGET_AFTER_S = 30.0
 """Without any refusal. It is longer than any rest."""
 
@@ -14,14 +12,10 @@ class _Named(msgspec.Struct):
 
 def advertiser_of(event: bytes) -> bytes:
     """As JSON, since the event may be invalid."""
-    return bytes(msgspec.json.decode(event, type=_Named).advertiser)
-
-
-def _divided(events: list[bytes], advertisers: set[bytes]) -> tuple[list[bytes], list[bytes]]:
-    divided: tuple[list[bytes], list[bytes]] = [], []
-    for event in events:
-        divided[advertiser_of(event) in advertisers].append(event)
-    return divided
+    try:
+        return bytes(msgspec.json.decode(event, type=_Named).advertiser)
+    except (msgspec.DecodeError, RecursionError, UnicodeError):
+        return b""
 
 
 class Rest:
@@ -31,7 +25,12 @@ class Rest:
 
     def divide(self, events: list[bytes], now: float) -> tuple[list[bytes], list[bytes]]:
         """Those to send, and those that rest."""
-        return _divided(events, self._refused) if now < self._until else (events, [])
+        if now >= self._until:
+            return events, []
+        divided: tuple[list[bytes], list[bytes]] = [], []
+        for event in events:
+            divided[advertiser_of(event) in self._refused].append(event)
+        return divided
 
     def note(self, sent: list[bytes], refused: list[bytes], now: float) -> None:
         if now - self._refused_at > FORGET_AFTER_S:
@@ -48,28 +47,3 @@ class Rest:
             return False
         self._until = now + delay
         return True
-
-
-class Leaderless:
-    """The advertisers whose events a gateway holds while it waits for a leader. A request with one is answered late."""
-
-    def __init__(self) -> None:
-        self._names: set[bytes] = set()
-        self._refused_at = float("-inf")
-
-    def divide(self, events: list[bytes], now: float) -> tuple[list[bytes], list[bytes]]:
-        """The others' events, and theirs."""
-        if now - self._refused_at > FORGET_AFTER_S:
-            self._names.clear()
-        return _divided(events, self._names) if self._names else (events, [])
-
-    def note(self, sent: list[bytes], refused: list[bytes], sent_at: float, now: float) -> None:
-        """If one gets through, all are tried again, since the client doesn't know who shares its partition."""
-        is_late = bool(refused) and now - sent_at >= LEADERLESS_S
-        if self._names or is_late:
-            names = set(map(advertiser_of, refused))
-            if not self._names.isdisjoint(set(map(advertiser_of, sent)) - names):
-                self._names.clear()
-            if is_late:
-                self._names |= names
-                self._refused_at = now

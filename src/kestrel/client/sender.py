@@ -3,8 +3,8 @@
 Events wait in one of four backlogs, each with requests of its own:
 
 - Fresh ones get one try. The newest go first, so that live counts don't wait for what piled up during an outage.
-  After a request is refused whole, its advertisers' fresh events go straight to the retries for a while. So do those
-  whose partition has no leader, except in one request at a time, since each such request is answered late.
+  After a request is refused whole, its advertisers' fresh events go straight to the retries for a while. The request
+  that takes the last free slot has a deadline, so a partition that doesn't answer can't hold them all.
 - What is left over moves to the retries, which back off and try until a gateway answers.
 - What a gateway refuses again moves to the refused, which try for as long as it takes. So a partition that is down
   delays only its own advertisers' events.
@@ -32,7 +32,7 @@ from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
 from kestrel.client.receipts import POLL_S, Receipts
-from kestrel.client.resting import Leaderless, Rest, advertiser_of
+from kestrel.client.resting import Rest, advertiser_of
 from kestrel.client.syncing import Syncs
 from kestrel.client.transport import Transport
 from kestrel.errors import Invalid, KestrelError, Unavailable
@@ -102,7 +102,7 @@ class AsyncSender:
         self._backlogs = _open_backlogs(batch_bytes, queue_dir)
         self._fresh, self._retries, self._refused, self._held = self._backlogs
         self._refused_at: dict[bytes, float] = {}
-        self._rest, self._leaderless, self._is_probing = Rest(), Leaderless(), False
+        self._rest = Rest()
         self._pending: set[Batch] = set()
         self._pending_count = 0
         self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
@@ -268,7 +268,8 @@ class AsyncSender:
                     break
                 await asyncio.sleep(min(due - now if now < due else self._linger, IDLE_S))
             due, new_in_a_row = (now + self._linger, new_in_a_row + 1) if are_new else (due, 0)
-            attempt = tasks.create_task(self._try(backlog, batches, backoff, tasks))
+            hurried = backlog is self._fresh and are_new and slots.locked()
+            attempt = tasks.create_task(self._try(backlog, batches, backoff, tasks, hurried))
             attempt.add_done_callback(lambda _: slots.release())
 
     def _take_fresh(self, unfilled: bool, new_in_a_row: int, is_last_slot: bool) -> tuple[list[Batch], bool]:
@@ -285,7 +286,9 @@ class AsyncSender:
         await asyncio.sleep(REREAD_S)
         await self._try(backlog, [batch], backoff, tasks)
 
-    async def _try(self, backlog: Backlog, taken: list[Batch], backoff: Backoff, tasks: asyncio.TaskGroup) -> None:
+    async def _try(
+        self, backlog: Backlog, taken: list[Batch], backoff: Backoff, tasks: asyncio.TaskGroup, hurried: bool = False
+    ) -> None:
         batches, contents, sent_at = [], [], time.monotonic()
         for batch in taken:
             try:
@@ -297,16 +300,12 @@ class AsyncSender:
         if not batches:
             return
         events = [event for sound, _ in contents for event in sound]
-        events, resting, probes = self._divide(events, sent_at) if backlog is self._fresh else (events, [], False)
+        events, resting = self._rest.divide(events, sent_at) if backlog is self._fresh else (events, [])
         parcel = Parcel.of(events)
         if events:
-            await parcel.attempt(self._transport, patient=True)
+            await parcel.attempt(self._transport, patient=True, hurried=hurried)
             self._obstacle = parcel.obstacle
-        if probes:
-            self._is_probing = False
         left = parcel.unsent()
-        if parcel.answered:
-            self._leaderless.note(events, left, sent_at, time.monotonic())
         progressed = len(left) < len(events) or not events or (backlog is self._retries and parcel.answered)
         if progressed and events:
             backoff.reset()
@@ -316,8 +315,8 @@ class AsyncSender:
                 self._retry_at[each] = time.monotonic() + delay
         if left and backlog is self._held:
             self._retry_at[backlog] = time.monotonic() + delay
-        sleeps = backlog is self._fresh and not progressed
-        if backlog is self._fresh and parcel.answered:
+        sleeps = backlog is self._fresh and not (progressed or parcel.is_cut_short)
+        if backlog is self._fresh and parcel.answered and not parcel.is_cut_short:
             self._rest.note(events, left, time.monotonic())
             sleeps = sleeps and not self._rest.begin(delay, time.monotonic())
         if backlog is not self._fresh and not progressed:
@@ -329,15 +328,6 @@ class AsyncSender:
             await self._settle(self._sort_out(backlog, parcel, resting), backlog, batches, events, parcel, damaged)
         if sleeps:
             await asyncio.sleep(delay)
-
-    def _divide(self, events: list[bytes], now: float) -> tuple[list[bytes], list[bytes], bool]:
-        """The fresh events to send, those that rest, and whether this is the request that may wait for a leader."""
-        events, resting = self._rest.divide(events, now)
-        prompt, leaderless = self._leaderless.divide(events, now)
-        if not leaderless or self._is_probing or self._concurrency == 1:
-            return prompt, resting + leaderless, False
-        self._is_probing = True
-        return events, resting, True
 
     async def _settle(
         self,

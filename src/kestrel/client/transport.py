@@ -19,6 +19,7 @@ from kestrel.client.access import Access
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.gateways import Gateways
+from kestrel.client.haste import Haste
 from kestrel.client.watchdog import LEADERLESS_S, READY_S, Patience, Watchdog
 from kestrel.errors import Invalid, KestrelError, Outdated, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, IF_DONE, VERSION_HEADER
@@ -92,6 +93,7 @@ class Transport:
     def __init__(self, access: Access) -> None:
         self.access = access
         self.gateways = Gateways(access.gateways)
+        self.haste = Haste()
         self._patience = Patience()
         self._failing_since = math.inf
         self._session: aiohttp.ClientSession | None = None
@@ -268,8 +270,21 @@ class Transport:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=trust, limit=0),
                 headers={"Authorization": f"Bearer {self.access.token}"},
+                middlewares=[_write_once],
             )
         return self._session
+
+
+async def _write_once(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
+    """After these errors aiohttp would send a PUT or DELETE again, and hide that the first may have taken effect."""
+    import aiohttp
+
+    try:
+        return await send(request)
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        if request.method == "GET" or isinstance(error, aiohttp.ClientConnectorError):
+            raise
+        raise aiohttp.ClientConnectionError(str(error)) from error
 
 
 class _Taken(msgspec.Struct):

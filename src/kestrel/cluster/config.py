@@ -96,12 +96,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     Off, a replay on slow disks is 1.6 times as fast and doubles freshness, so use it only without live traffic. A fixed
     rate is steadier and far slower: for disks that another program shares. See `journal/pacing.md`.
     """
-    spread_above: int = 0
-    """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that.
-
-    It lets one advertiser grow past a core without an operator. It is off until the history check has passed with
-    resizes under load; 300,000 should then be the default. See `journal/placing-stripes.md`.
-    """
+    spread_above: int | None = None
+    """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that,
+    and None goes by the CPU time of its leaders. See `journal/spreading-by-load.md`."""
 
     def __post_init__(self) -> None:
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):

@@ -186,6 +186,9 @@ def _has_bad_inode(path: Path) -> bool:
 
 def read_private(path: Path) -> bytes:
     """Raises `Damaged` if the disk can't return its contents."""
+    with contextlib.suppress(OSError):  # A fresh copy of the folder may be only in the page cache.
+        disk.sync_path(path)
+        disk.sync_path(path.parent)
     try:
         return path.read_bytes()
     except OSError as error:

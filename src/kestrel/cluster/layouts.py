@@ -26,6 +26,13 @@ class Layout(Struct, frozen=True):
     serials: int = 0
     """The highest that has been used."""
     draining: bool = False
+    retiring: tuple[tuple[int, ...], ...] = ()
+    """The earlier sets of stripes whose events are not all archived yet, oldest first."""
+
+    @property
+    def sets(self) -> tuple[tuple[int, ...], ...]:
+        """All whose logs are needed, oldest first."""
+        return *self.retiring, self.stripes, self.planned
 
     @property
     def destinations(self) -> tuple[int, ...]:
@@ -34,7 +41,7 @@ class Layout(Struct, frozen=True):
 
     def has_ended(self, number: int) -> bool:
         """Whether that stripe of this home will never be needed again."""
-        return 0 < number // MOST_HOMES <= self.serials and number not in self.stripes + self.planned
+        return 0 < number // MOST_HOMES <= self.serials and not any(number in each for each in self.sets)
 
 
 class Wish(Struct, frozen=True):
@@ -51,12 +58,19 @@ class AskLayout(Struct, frozen=True):
     home: int
 
 
+@levels.new
+@topic(0x6B2D94E8)
+class CheckSpreading(Struct, frozen=True):
+    """For the home's leader. It raises `Conflict` if the partition has to stay on one log."""
+
+    home: int
+
+
 def of_timeline(timeline: Prefix) -> Layout:
     spread = timeline.spread
     planned = spread.resize.stripes if spread.resize else ()
-    return Layout(
-        timeline.position, tuple(each.number for each in spread.stripes), planned, spread.serials, spread.is_draining
-    )
+    *retiring, stripes = (tuple(each.number for each in era.stripes) for era in (*spread.retiring, spread.present))
+    return Layout(timeline.position, stripes, planned, spread.serials, spread.is_draining, (*filter(None, retiring),))
 
 
 def decode(stored: bytes | None) -> Layout:

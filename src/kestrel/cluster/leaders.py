@@ -25,6 +25,8 @@ RETRY_S = 0.05
 DOUBT_AFTER_S = 0.5
 _ASK_EVERY_S = 0.25
 _ASK_TIMEOUT_S = 1.0
+_SLOW_ANSWER_S, _REST_FACTOR, _LONGEST_REST_S = 0.12, 8, 2.0
+"""A leader that answers so late is there, but short of CPU. Asking its replicas as often would only slow them more."""
 
 
 @topic(0xC8A6BBDC)
@@ -49,7 +51,7 @@ class Leaders:
     def __init__(self, view: Routing, network: Network) -> None:
         self._view = view
         self._network = network
-        self._asked_at: dict[int, float] = {}
+        self._ask_at: dict[int, float] = {}
         self._asking: set[asyncio.Task[None]] = set()
         self._unreached: set[tuple[int, str]] = set()
         network.handle(AskRoute, self._tell_route)
@@ -110,9 +112,9 @@ class Leaders:
         """Asks the replicas who leads, in case this node's watch on the metadata store is behind or cut off."""
         now = time.monotonic()
         route = self._view.routes.get(partition)
-        if route is None or now < self._asked_at.get(partition, 0.0) + _ASK_EVERY_S:
+        if route is None or now < self._ask_at.get(partition, 0.0):
             return
-        self._asked_at[partition] = now
+        self._ask_at[partition] = now + _ASK_EVERY_S
         for node in route.nodes:
             task = asyncio.create_task(self._ask(node, partition))
             self._asking.add(task)
@@ -148,6 +150,7 @@ class Leaders:
             ended = True
 
     async def _ask(self, node: str, partition: int) -> None:
+        began = time.monotonic()
         try:
             known = await self._network.call(node, AskRoute(partition), KnownRoute, _ASK_TIMEOUT_S)
         except KestrelError as error:
@@ -156,6 +159,8 @@ class Leaders:
         else:
             if known.route is not None:
                 self._view.learn(known.route)
+            if node == self.leader_of(partition) and (took_s := time.monotonic() - began) > _SLOW_ANSWER_S:
+                self._ask_at[partition] = began + min(_REST_FACTOR * took_s, _LONGEST_REST_S)
 
     async def _complain(self, node: str, partition: int) -> None:
         if (partition, node) not in self._unreached:

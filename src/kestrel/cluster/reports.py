@@ -68,10 +68,12 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     warm: bool = False
     """It keeps the fast path's counts, so it could lead at once."""
     position: int = 0
-    """The last position applied."""
+    """The last position applied, or else the log's end: `trust-disks` takes 0 for a replica that holds nothing."""
     waiting: str = ""
     """Why this replica can't lead, follow or take over, in words for an operator. Empty if nothing holds it up."""
     obstacle: Obstacle | None = None
+    unanswered: Annotated[tuple[str, ...], levels.NEW] = ()
+    """The replicas that have not answered its takeover, whose disks may therefore be sound."""
 
     events_per_s: float = 0.0
     """Averaged over the last few seconds."""
@@ -95,6 +97,9 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     """Work under way, in words: "replay of epoch 2: 1,000 events"."""
     alarms: tuple[str, ...] = ()
     """Whatever else an operator must know, in words: the two paths differed, events are refused, clocks disagree."""
+    cores: Annotated[float, levels.NEW] = 0.0
+    bytes_per_s: Annotated[int, levels.NEW] = 0
+    """What leading it has just cost, and for how much. See `control/effort.py`."""
 
 
 class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
@@ -124,3 +129,7 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     """The level that it has reached, with all the partitions that it leads."""
     nearest_zone_ms: Annotated[int, levels.NEW] = 0
     """Its usual round trip to the nearest other zone. 0 if it knows none."""
+    has_room: Annotated[bool, levels.NEW] = False
+    """Its loop and its cores could take more work."""
+    refused_bytes_per_s: Annotated[dict[int, int], levels.NEW] = {}
+    """By log, what its gateway has just refused."""

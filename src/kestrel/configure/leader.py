@@ -3,10 +3,12 @@
 import asyncio
 import time
 from functools import partial
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.billing.advertisers import with_live_counts
 from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.cluster import changes
@@ -38,17 +40,20 @@ class InForce(Struct, frozen=True):
     floor: int
     change: Change | None
     closed_until: int
+    counts_floor: Annotated[int | None, levels.NEW] = None
+    """Where counts have a retention of their own."""
 
 
 @topic(0xE7CE99AA)
 class AskLoss(Struct, frozen=True):
     partition: int
     floor: int
+    counts_floor: Annotated[int | None, levels.NEW] = None
 
 
 @topic(0xBE430715)
 class AwaitChange(Struct, frozen=True):
-    """Answered with the floor, once the log has the change and the floor has followed it or is held back."""
+    """Answered once the log has the change, and the floors have followed it or are held back: with one that lags."""
 
     partition: int
     change: Change
@@ -90,7 +95,7 @@ async def restore_types(view: ClusterView, network: Network, leaders: Leaders) -
 
 async def _standing(node: Host, request: AskStanding) -> InForce:
     timeline = (await source.confirmed(node, request.partition)).timeline
-    return InForce(timeline.time, timeline.floor, timeline.change, timeline.closed_until)
+    return InForce(timeline.time, timeline.floor, timeline.change, timeline.closed_until, timeline.own_counts_floor)
 
 
 async def _loss(node: Host, request: AskLoss) -> Loss:
@@ -109,10 +114,11 @@ async def _loss(node: Host, request: AskLoss) -> Loss:
         found = await read_files(node, partition, "audit", search.files, find_unbilled, search) if search.books else []
         return sorted(live.union(found))
 
-    names = await with_new_snapshots(unbilled)
+    names = await with_new_snapshots(unbilled) if partition.timeline.floor < request.floor else []
     timeline = partition.timeline
     end = timeline.settings.dedup_start(request.floor)
-    old = [file for file in timeline.files.values() if file.kind in ("archive", "index", "block") and file.end <= end]
+    ends = {"archive": end, "index": end, "block": end if request.counts_floor is None else request.counts_floor}
+    old = [file for file in timeline.files.values() if file.end <= ends.get(file.kind, 0)]
     events = sum(file.rows for file in old if file.kind == "archive")
     return Loss(len(old), sum(file.size for file in old), events, names)
 
@@ -122,8 +128,10 @@ async def _await_change(node: Host, request: AwaitChange) -> int:
     while True:
         timeline = node.leading(request.partition).timeline
         logged, overdue = not request.change.follows(timeline.change), time.monotonic() > deadline
-        if logged and (overdue or timeline.floor >= request.change.floor):
-            return timeline.floor
+        has_followed = timeline.floor >= request.change.floor and timeline.counts_floor >= request.change.counts_floor
+        has_followed &= not timeline.spread.stripes or timeline.spread.barrier.settings == timeline.settings
+        if logged and (overdue or has_followed):
+            return timeline.floor if timeline.counts_floor >= request.change.counts_floor else timeline.counts_floor
         if overdue:
             raise Unavailable(f"partition {request.partition} has not heard from the metadata store")
         await asyncio.sleep(_LOOK_EVERY_S)

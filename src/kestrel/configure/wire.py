@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from kestrel import levels
 from kestrel.http.tokens import Author
@@ -19,11 +19,14 @@ class NewSettings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """Confirms a shorter retention."""
     accept_loss: bool = False
     add_types: list[str] = []
+    counts_retention: str | None = None
 
 
 class Durations(Struct, frozen=True):
     lateness: str
     retention: str
+    counts_retention: Annotated[str | UnsetType, levels.NEW] = UNSET
+    """Unset while counts expire with the raw records."""
 
 
 class Made(Struct, frozen=True, omit_defaults=True):
@@ -49,7 +52,7 @@ class Outcome(Struct, frozen=True):
     before: Durations
     after: Durations
     floor: str
-    """The first minute that is kept."""
+    """The first minute whose counts are kept."""
     loss: Loss | None
     """Only for a cut."""
     held_back: list[int] = []
@@ -62,3 +65,11 @@ class Outcome(Struct, frozen=True):
     """All the types of event that the cluster takes afterwards."""
     unreached: list[str] = []
     """The gateways that could not be told of added types. Each takes them once it hears from the metadata store."""
+    raw_floor: str | None = None
+    """The first minute whose raw records are kept. Earlier releases don't say."""
+
+    @property
+    def expiring(self) -> str:
+        if self.raw_floor in (None, self.floor):
+            return f"all events and counts before {self.floor}"
+        return f"all events before {self.raw_floor}, and any counts before {self.floor}"

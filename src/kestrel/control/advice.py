@@ -24,8 +24,8 @@ _SLOW_CLOSING_MS = 60_000
 _FLAPPING = 3
 _UPGRADE = "Stop all nodes, install one release on all, and start them again. No data is at risk."
 _STRIPES_AT_STAKE = (
-    " If the partition was resized after those copies end, its stripes' events are lost too: all that those copies "
-    "don't show as archived, even if they were saved earlier."
+    " Its stripes keep the events that they have not archived. Those that they archived after those copies end are "
+    "lost, even if they were saved earlier."
 )
 _NOTICES: dict[NodeState, tuple[str, str]] = {
     "starting": ("starting or catching up", ""),
@@ -186,8 +186,7 @@ def _about_replicas(
     reasons += [f"{name} is catching up" for name in joining if not ((report := reports[name]) and report.waiting)]
     why = "; ".join(reasons)
     if partition.state == "unavailable":
-        obstacles = {report.obstacle for report in reports.values() if report}
-        action = _remedy(partition, obstacles, other_releases, was_spread)
+        action = _remedy(partition, [*filter(None, reports.values())], other_releases, was_spread)
         yield Problem("critical", subject, f"has no working leader: {why or 'electing one'}", action)
     elif partition.state == "unknown" and reasons:
         yield Problem("warning", subject, f"may be unavailable, since its leader has not reported yet: {why}")
@@ -218,17 +217,20 @@ def _about_replicas(
 
 
 def _remedy(
-    partition: PartitionStatus, obstacles: Collection[Obstacle | None], other_releases: Set[str], was_spread: bool
+    partition: PartitionStatus, reports: Collection[PartitionReport], other_releases: Set[str], was_spread: bool
 ) -> str:
     """Names the lossy step only where neither waiting nor mending something else would do."""
     if any(replica.node in other_releases for replica in partition.replicas):
         return _UPGRADE
+    obstacles = {report.obstacle for report in reports}
     if Obstacle.STORE in obstacles:
         return "Repair the metadata store; if it is out of space, free some and disarm its alarm. No data is at risk."
     silent = [replica.node for replica in partition.replicas if replica.state in ("down", "unknown")]
     start = f"Start {' or '.join(silent)} again."
     if Obstacle.COPIES not in obstacles and len(silent) < 2:
         return f"{start if silent else 'Wait.'} If this doesn't pass, mend the cause that is named."
+    if slow := sorted({name for report in reports for name in report.unanswered} - set(silent)):
+        return f"Wait for {' and '.join(slow)} to answer. If this doesn't pass, check the load, disk and links there."
     return (
         f"{start if silent else 'Put back the newest disk of one of its replicas.'} If that can't be done, "
         f"`kestrel cluster trust-disks {partition.partition} --accept-loss` goes on with the copies that are left, "

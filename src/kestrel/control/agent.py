@@ -38,7 +38,7 @@ from kestrel.control.messages import (
     Homes,
 )
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
-from kestrel.control.speed import Speedometer
+from kestrel.control.speed import STEAL_EVERY_S, Speedometer
 from kestrel.control.status import Status
 from kestrel.errors import Unavailable
 from kestrel.log.route import Route
@@ -123,6 +123,7 @@ class Control:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._serve_terms())
             tasks.create_task(self._measure_usage())
+            tasks.create_task(self._watch_host())
             await self._keep_in_touch()
 
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
@@ -282,6 +283,11 @@ class Control:
                 self._usage = await asyncio.to_thread(measure)
             await asyncio.sleep(until_tick(max(_USAGE_EVERY_S, interval_for(self._size()))))
             self._speed.sample()
+
+    async def _watch_host(self) -> None:
+        while True:
+            await asyncio.sleep(until_tick(STEAL_EVERY_S))
+            self._speed.sample_steal()
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

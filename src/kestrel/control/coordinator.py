@@ -14,7 +14,6 @@ from statistics import median
 import msgspec
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster import layouts, lineage
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.records import (
@@ -37,7 +36,7 @@ from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
 from kestrel.control.placement import Condition, Host, Standing
 from kestrel.control.roster import Liveness, Roster, interval_for
-from kestrel.control.spreading import Demand
+from kestrel.control.spreading import Spreader
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.route import Plan, Route, Voter
 from kestrel.meta import codec
@@ -54,6 +53,8 @@ QUIET_S = 3.0
 """A new cluster is placed once no node has arrived for this long, unless it was told how many to expect."""
 REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
+SLOW_HANDICAP, SLOW_REST_S = 1.5, 4.0
+"""It is shorter while the leader's machine is this slow, since nearly every request waits for that."""
 _STRAGGLERS_S = 60.0
 _BALANCE_EVERY_S = 1.0
 _WEIGHED_AT_ONCE = 12
@@ -64,6 +65,10 @@ _TRY_STORE_EVERY_S = 3.0
 _ELECTION_S = 2.0
 _QUICK_WRITE_S, _SLOW_WRITE_RATIO, _TIMED_WRITES = 0.05, 3, 100
 """A write is slow beyond that time, and that many times the median of the latest ones."""
+
+
+def _has_stripes(layout: layouts.Layout) -> bool:
+    return bool(layout.stripes or layout.planned)
 
 
 class Coordinator:
@@ -78,7 +83,7 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
-        self._demands: dict[int, Demand] = {}
+        self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
         self._began = self._balanced_at = time.monotonic()
         self._finder: HomeFinder | None = None
@@ -285,7 +290,12 @@ class Coordinator:
 
     async def _decide(self, hosts: list[Host], now: float) -> list[Plan]:
         view = self._view
-        standings = [self._standing(plan, now) for plan in view.plans.values() if plan.partition in view.routes]
+        slow = {host.name for host in hosts if host.handicap >= SLOW_HANDICAP}
+        standings = [
+            self._standing(plan, now, SLOW_REST_S if plan.nodes[0] in slow else REST_S)
+            for plan in view.plans.values()
+            if plan.partition in view.routes
+        ]
         unplaced = [partition for partition in range(view.settings.partitions) if partition not in view.plans]
         if unplaced:
             if not (standings or self._gathered(now)):
@@ -298,6 +308,7 @@ class Coordinator:
             self._balanced_at = now
             # Weighing moves holds up the loop, which may lead partitions too, so only a few get their turn each time.
             turn = set(random.sample(range(len(standings)), min(len(standings), _WEIGHED_AT_ONCE)))
+            turn |= {index for index, standing in enumerate(standings) if standing.plan.nodes[0] in slow}
             standings = [s if index in turn else s._replace(rested=False) for index, s in enumerate(standings)]
         if (needed := placement.next_plans(hosts, standings, balance=False)) or not balance:
             return needed
@@ -308,10 +319,11 @@ class Coordinator:
         """For one partition at a time."""
         for home, layout in self._view.layouts.items():
             if not self._view.plans.keys() >= set(layout.planned):
-                share = (self._traffic(home) or 0.0) / len(layout.planned)
+                share = self._traffic(home) / len(layout.planned)
                 # The logs that they replace will soon be idle.
+                replaced = home, *layout.stripes
                 others = [
-                    each._replace(events_per_s=0.0) if each.plan.partition in (home, *layout.stripes) else each
+                    each._replace(events_per_s=0.0, group=None) if each.plan.partition in replaced else each
                     for each in standings
                 ]
                 if plans := placement.stripe_plans(hosts, others, layout.planned, share):
@@ -327,35 +339,14 @@ class Coordinator:
                 table.pop(number, None)
         return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
 
-    def _traffic(self, home: int) -> float | None:
+    def _traffic(self, home: int) -> float:
         """The events a second of a partition with its stripes, if all their leaders report."""
-        total = 0.0
-        for number in home, *self._view.layout(home).stripes:
-            route = self._view.routes.get(number)
-            if not (route and (report := self.roster.replica(route.leader, number)) and report.leading):
-                return None
-            total += report.events_per_s
-        return total
+        reports = self._spreader.leaders_reports((home, *self._view.layout(home).stripes))
+        return sum(report.events_per_s for report in reports or ())
 
     def _wishes(self, hosts: list[Host], now: float) -> dict[str, bytes]:
-        """New numbers of stripes, for the partitions whose number no operator has chosen."""
-        view, changes = self._view, {}
-        nodes = sum(not host.retired and host.condition <= Condition.SUSPECT for host in hosts)
-        for home in range(view.settings.partitions) if view.level >= levels.NEWEST else ():
-            wish, traffic = layouts.wish(view.documents, home), self._traffic(home)
-            if wish.by_operator:
-                self._demands.pop(home, None)
-            elif traffic is not None:
-                logs = 1
-                if self._config.spread_above:
-                    demand = self._demands.setdefault(home, Demand(self._config.spread_above))
-                    logs = demand.logs(max(1, wish.stripes), traffic, nodes, now)
-                # A change in the middle of a resize would make that start again.
-                if logs != max(1, wish.stripes) and not view.layout(home).planned:
-                    log.info("partition %d takes %.0f events/s, and is to have %d logs", home, traffic, logs)
-                    wanted = layouts.Wish(logs if logs > 1 else 0)
-                    changes[f"{SHARED}{layouts.WISHES}{home}"] = codec.wrap(msgspec.json.encode(wanted))
-        return changes
+        wishes = self._spreader.wishes(hosts, now).items()
+        return {f"{SHARED}{layouts.WISHES}{home}": codec.wrap(msgspec.json.encode(wish)) for home, wish in wishes}
 
     async def _store_is_quick(self) -> bool:
         """A handover pauses its partition for two writes to the store, so a move for balance waits for quick ones."""
@@ -372,11 +363,12 @@ class Coordinator:
             return heard >= self._config.expected_nodes or quiet_s > _STRAGGLERS_S
         return quiet_s > QUIET_S
 
-    def _standing(self, plan: Plan, now: float) -> Standing:
+    def _standing(self, plan: Plan, now: float, rest_s: float) -> Standing:
         route = self._view.routes[plan.partition]
         reports = [self.roster.replica(name, plan.partition) for name in route.nodes]
         layout = self._view.layout(plan.partition)
         group = next((each[0] for each in (layout.stripes, layout.planned) if plan.partition in each), None)
+        stripes = () if is_stripe(plan.partition) else layout.planned or layout.stripes
         # A planned stripe's leader serves nothing yet, but it follows plans.
         is_preparing = plan.partition in layout.planned and bool(self.roster.replica(route.leader, plan.partition))
         return Standing(
@@ -385,9 +377,11 @@ class Coordinator:
             self._loads.get(plan.partition, 0.0),
             led=is_preparing or any(report and report.leading for report in reports),
             rested=all(report and report.caught_up for report in reports)
-            and now - self._moved_at.get(plan.partition, self._began) > REST_S
+            and now - self._moved_at.get(plan.partition, self._began) > rest_s
             and not layout.planned,
             group=group,
+            striped_per_s=sum(self._loads.get(each, 0.0) for each in stripes) if stripes else None,
+            beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
         )
 
     def _peer_changes(self, plans: list[Plan]) -> dict[str, bytes]:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.cluster import changes
+from kestrel.cluster.layouts import Layout
 from kestrel.cluster.reports import PartitionReport
 from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
@@ -39,13 +40,11 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
     logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
     partitions = [
-        _with_stripes(home, [logs[each] for each in view.layout(number).stripes if each in logs])
-        for number, home in logs.items()
-        if not is_stripe(number)
+        _with_stripes(home, view.layout(number), logs) for number, home in logs.items() if not is_stripe(number)
     ]
     states = {name: _node_state(record, name in request.emptied) for name, record in roster.records.items()}
     problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator)
-    served = [each for each in partitions if each.leader and all(stripe.leader for stripe in each.stripes)]
+    served = [each for each in partitions if each.leader and all(log.leader for log in each.stripes + each.retiring)]
     summary = Summary(
         nodes=len(states),
         nodes_up=sum(record.liveness == Liveness.UP for record in roster.records.values()),
@@ -131,26 +130,30 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
     )
 
 
-def _with_stripes(home: PartitionStatus, stripes: list[PartitionStatus]) -> PartitionStatus:
+def _with_stripes(home: PartitionStatus, layout: Layout, logs: dict[int, PartitionStatus]) -> PartitionStatus:
     """The partition is "unavailable" only if its own log is, since `trust-disks` goes by that."""
-    is_weak = home.leader and any(each.state in ("degraded", "unavailable") for each in stripes)
+    stripes = [logs[each] for each in layout.stripes if each in logs]
+    retiring = [logs[each] for numbers in layout.retiring for each in numbers if each in logs]
+    is_weak = home.leader and any(each.state in ("degraded", "unavailable") for each in stripes + retiring)
     return replace(
         home,
         state="degraded" if is_weak else home.state,
         events_per_s=round(sum(each.events_per_s for each in (home, *stripes)), 1),
         missing_copies=sum(each.missing_copies for each in (home, *stripes)),
         logs=max(1, len(stripes)),
-        stripes=tuple(
-            StripeStatus(
-                stripe=each.partition,
-                state=each.state,
-                leader=each.leader,
-                term=each.term,
-                replicas=each.replicas,
-                events_per_s=each.events_per_s,
-            )
-            for each in stripes
-        ),
+        stripes=tuple(map(_stripe, stripes)),
+        retiring=tuple(map(_stripe, retiring)),
+    )
+
+
+def _stripe(log: PartitionStatus) -> StripeStatus:
+    return StripeStatus(
+        stripe=log.partition,
+        state=log.state,
+        leader=log.leader,
+        term=log.term,
+        replicas=log.replicas,
+        events_per_s=log.events_per_s,
     )
 
 

@@ -4,26 +4,46 @@ Hard rule: copies never share a machine. Then, in order: spread over zones, repl
 """
 
 import heapq
+import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from itertools import permutations
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from kestrel.control.disks import Disks
 from kestrel.control.trios import Trios
 from kestrel.log.route import COPIES, Plan, Route
+from kestrel.timeline.stripes import is_stripe
 
 SHARES = (1.0, 0.45, 0.25)
 """What a partition's load costs its leader, its standby and its third replica, which only stores it."""
+STRIPE_SHARES = (1.0, 0.3, 0.15)
+"""A stripe's standby counts nothing."""
 IDLE_LOAD = 5000.0
 """What an idle partition costs, in events a second. It keeps light traffic from causing moves."""
+SPREAD_LOAD = 100_000.0
+"""The least that each log of a spread partition counts for. A stripe that is idle was ordered for a coming peak, and a
+home takes few events, but runs the rounds and answers all reads. See `journal/growth-on-many-machines.md`."""
+GATHERING_SHARE = 0.1
+"""What its stripes' events cost a home."""
+SWAP_TOLL, MOVE_TOLL = 0.5, 1.5
+"""Times the square of its load: what a busy log must gain by a new leader, or by any other change.
+A new fold keeps a node busy for ten seconds, and all the partition's steps wait for a new leader's first. Gateways
+even out smaller differences, by sending senders away."""
+MOST_SLOWDOWN = 1.15
+"""Of a busy log's new leader against its old one. A slow machine that has given up its logs looks idle."""
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
 REPAIRS_AT_ONCE = 8
 NEW_TRIO_TOLL = 0.5
 """A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
+SECOND_LEADER_TOLL = 0.5
+"""The same for a machine that leads a busy log already. Both would work at the same moments, and run steps at once."""
+SHARED_NODE = 0.65
+"""A node that leads nothing takes a further follower of a stripe until it has this share of the stripe's load."""
 _PARTITIONS_FOR_EACH_MOVE = 16
 _TAKERS_IN_ZONE = 4
 
@@ -54,6 +74,7 @@ class Host(NamedTuple):
     """Its disk takes no events, so its replicas move if a fit node can take them."""
     remote: bool = False
     """Its zone is far from the others. Requests wait for their slowest partition, so it leads only if it must."""
+    free_bytes: float = math.inf
 
 
 class Standing(NamedTuple):
@@ -66,10 +87,25 @@ class Standing(NamedTuple):
     """All its replicas are in step, and it has not moved lately."""
     group: int | None = None
     """For a stripe, the first of those that were planned with it."""
+    striped_per_s: float | None = None
+    """For a home, the events of its stripes."""
+    beside_stripes: bool = False
+    """For a partition, whether any has stripes. Idle ones would otherwise crowd it onto few nodes before a peak."""
 
     @property
     def load(self) -> float:
-        return self.events_per_s + IDLE_LOAD
+        if self.striped_per_s is not None:
+            return self.events_per_s + SPREAD_LOAD + GATHERING_SHARE * self.striped_per_s
+        if self.group is not None:
+            return _of_stripe(self.events_per_s)
+        return max(self.events_per_s + IDLE_LOAD, self.beside_stripes * SPREAD_LOAD / 2)
+
+    def toll(self, nodes: tuple[str, ...]) -> float:
+        spread_per_s = self.striped_per_s or (self.events_per_s if self.group or self.beside_stripes else 0)
+        if spread_per_s < IDLE_LOAD and self.events_per_s < 2 * SPREAD_LOAD:
+            return 0.0
+        leader, standby, *others = self.plan.nodes
+        return (SWAP_TOLL if nodes == (standby, leader, *others) else MOVE_TOLL) * self.load**2
 
     @property
     def forced(self) -> bool:
@@ -84,8 +120,18 @@ class Standing(NamedTuple):
     def moving(self) -> bool:
         return self.promoting or (self.led and self.route.leader != self.plan.nodes[0])
 
+    @property
+    def is_movable(self) -> bool:
+        """For balance. A retiring stripe will soon end, and its partition's steps would wait for a new leader."""
+        is_retiring = is_stripe(self.plan.partition) and self.group is None
+        return self.led and self.rested and not self.moving and not is_retiring
+
 
 Nodes = tuple[str, ...]
+
+
+def _of_stripe(events_per_s: float) -> float:
+    return max(events_per_s + IDLE_LOAD, SPREAD_LOAD)
 
 
 class Layout:
@@ -99,13 +145,16 @@ class Layout:
         self._cores = Counter(host.machine for host in self._takers)
         self._on_node: dict[str, float] = defaultdict(float)
         self._on_machine: dict[str, float] = defaultdict(float)
+        self._leads: Counter[str] = Counter()
+        """How many logs each node leads, apart from idle ones."""
         for host in self._hosts.values():
             if host.burden:
                 self._charge({host.name: host.burden})
         self._trios: dict[int | None, Trios] = defaultdict(Trios)
         """By group. That of None stays empty, since each partition fails by itself."""
+        self._disks = Disks((host.machine, host.free_bytes) for host in self._takers)
         for standing in standings:
-            self.move((), standing.plan.nodes, standing.load, standing.group)
+            self.move((), standing.plan.nodes, standing.load, standing.group, standing.events_per_s)
 
     @property
     def machines(self) -> int:
@@ -115,8 +164,13 @@ class Layout:
     def host(self, name: str) -> Host:
         return self._hosts.get(name) or Host(name, name, condition=Condition.DOWN, retired=True)
 
-    def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None) -> None:
-        self._charge(self._difference(old, new, load))
+    def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None, events_per_s: float = 0.0) -> None:
+        self._charge(self._difference(old, new, load, group))
+        if events_per_s > IDLE_LOAD:
+            self._disks.move(self._machines(old), self._machines(new), events_per_s)
+        if load > 2 * IDLE_LOAD:
+            self._leads.subtract(old[:1])
+            self._leads.update(new[:1])
         if group is not None:
             self._trios[group].move(self._machines(old), self._machines(new))
 
@@ -129,18 +183,44 @@ class Layout:
     def apart(self, nodes: Nodes) -> bool:
         return len({self.host(name).machine for name in nodes}) == len(nodes)
 
-    def best_to_lead(self, group: int, leaders: Counter[str], load: float) -> str:
-        """For a new stripe. `leaders` are those of the group's others."""
-        trios = self._trios[group]
+    def cramped(self, events_per_s: float) -> set[str]:
+        """The machines that should not take a further copy of such a log, for the sake of their disks."""
+        return self._disks.cramped(events_per_s) if events_per_s > IDLE_LOAD else set()
 
-        def cost(host: Host) -> tuple[bool, int, Condition, float]:
+    def toll(self, standing: Standing, nodes: Nodes, cramped: Container[str]) -> float:
+        """For balance, a busy log moves neither to a slower leader nor to a cramped disk."""
+        if not (toll := standing.toll(nodes)):
+            return 0.0
+        slowdown = self.host(nodes[0]).handicap / self.host(standing.plan.nodes[0]).handicap
+        added = {*self._machines(nodes)} - {*self._machines(standing.plan.nodes)}
+        return math.inf if slowdown > MOST_SLOWDOWN or any(each in cramped for each in added) else toll
+
+    def best_to_lead(self, group: int, leaders: Counter[str], load: float, cramped: Container[str]) -> str:
+        """For a new stripe. `leaders` are those of the group's others."""
+        trios, on_machines = self._trios[group], Counter(self._machines(tuple(self._leads.elements())))
+
+        def cost(host: Host) -> tuple[bool, int, Condition, bool, bool, float]:
             toll = 0.0 if trios.uses(host.machine) else NEW_TRIO_TOLL * load
-            return host.remote, leaders[host.name], host.condition, self._busyness(host) + toll
+            toll += SECOND_LEADER_TOLL * load * on_machines[host.machine]
+            toll += 2 * (host.handicap - 1) * load  # It weighs on the node, and on its machine.
+            return (
+                host.remote,
+                leaders[host.name],
+                host.condition,
+                self._leads[host.name] > 0,
+                host.machine in cramped,
+                self._busyness(host) + toll,
+            )
 
         return min(self._takers, key=cost).name
 
     def best_beside(
-        self, others: Nodes, partition: int, group: int | None = None, worst: Condition = Condition.SUSPECT
+        self,
+        others: Nodes,
+        partition: int,
+        group: int | None = None,
+        worst: Condition = Condition.SUSPECT,
+        cramped: Container[str] = (),
     ) -> str | None:
         """The best node for one more copy.
 
@@ -159,12 +239,24 @@ class Layout:
             key=lambda host: (
                 host.zone in zones,
                 host.condition,
+                host.machine in cramped,
                 trios.misfit(machines, host.machine),
                 self._busyness(host),
             ),
             default=None,
         )
         return best.name if best else None
+
+    def best_to_follow(
+        self, others: Nodes, number: int, group: int, load: float, cramped: Container[str]
+    ) -> str | None:
+        """For a new stripe. Followers share a node of the best machine, so that its other nodes stay free to lead."""
+        if (best := self.best_beside(others, number, group, cramped=cramped)) is None:
+            return None
+        like = self.host(best).machine, self.host(best).condition
+        beside = (host.name for host in self._takers if (host.machine, host.condition) == like)
+        with_room = [name for name in beside if not self._leads[name] and self._on_node[name] <= SHARED_NODE * load]
+        return max(with_room, key=self._on_node.__getitem__, default=best)
 
     def idlest(self) -> list[str]:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
@@ -182,7 +274,7 @@ class Layout:
 
     def gain(self, old: Nodes, new: Nodes, load: float, group: int | None = None) -> float:
         """How far a move lowers the sum of squared loads of nodes and machines, beyond what makes it worthwhile."""
-        on_nodes = self._difference(old, new, load)
+        on_nodes = self._difference(old, new, load, group)
         on_machines: dict[str, float] = defaultdict(float)
         for name, change in on_nodes.items():
             on_machines[self.host(name).machine] += change
@@ -204,10 +296,10 @@ class Layout:
             self._on_node[name] += change
             self._on_machine[self.host(name).machine] += change
 
-    def _difference(self, old: Nodes, new: Nodes, load: float) -> dict[str, float]:
+    def _difference(self, old: Nodes, new: Nodes, load: float, group: int | None) -> dict[str, float]:
         changes: dict[str, float] = defaultdict(float)
         for sign, nodes in (-1, old), (1, new):
-            for name, share in zip(nodes, SHARES, strict=False):
+            for name, share in zip(nodes, SHARES if group is None else STRIPE_SHARES, strict=False):
                 changes[name] += sign * share * load * (self.host(name).handicap if name == nodes[0] else 1.0)
         return changes
 
@@ -236,16 +328,17 @@ def stripe_plans(
     hosts: Sequence[Host], placed: Sequence[Standing], stripes: Sequence[int], events_per_s: float
 ) -> list[Plan]:
     """Plans for those of one group of stripes that have none. Each will take `events_per_s`."""
-    layout, group, load = Layout(hosts, placed), stripes[0], events_per_s + IDLE_LOAD
+    layout, group, load = Layout(hosts, placed), stripes[0], _of_stripe(events_per_s)
     if layout.machines < COPIES:
         return []
     known = {standing.plan.partition: standing.plan.nodes for standing in placed if standing.group == group}
     leaders, plans = Counter(nodes[0] for nodes in known.values()), []
     for number in (number for number in stripes if number not in known):
-        nodes: Nodes = (layout.best_to_lead(group, leaders, load),)
-        while len(nodes) < COPIES and (follower := layout.best_beside(nodes, number, group)):
+        cramped = layout.cramped(events_per_s)
+        nodes: Nodes = (layout.best_to_lead(group, leaders, load, cramped),)
+        while len(nodes) < COPIES and (follower := layout.best_to_follow(nodes, number, group, load, cramped)):
             nodes = (*nodes, follower)
-        layout.move((), nodes, load, group)
+        layout.move((), nodes, load, group, events_per_s)
         leaders[nodes[0]] += 1
         plans.append(Plan(number, nodes))
     return plans
@@ -257,7 +350,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     changed: dict[int, Plan] = {}
 
     def change(standing: Standing, nodes: Nodes) -> None:
-        layout.move(standing.plan.nodes, nodes, standing.load, standing.group)
+        layout.move(standing.plan.nodes, nodes, standing.load, standing.group, standing.events_per_s)
         changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
 
     repairs = REPAIRS_AT_ONCE - sum(standing.promoting for standing in standings)
@@ -275,7 +368,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
 
     at_once = 1 + len(standings) // _PARTITIONS_FOR_EACH_MOVE
     for _ in range(at_once - sum(standing.moving for standing in standings)):
-        movable = [s for s in standings if s.led and s.rested and not s.moving and s.plan.partition not in changed]
+        movable = [s for s in standings if s.is_movable and s.plan.partition not in changed]
         if not (move := _best_move(layout, movable)):
             break
         change(*move)
@@ -323,11 +416,12 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
     takers = layout.idlest()
     best, best_score = None, (0, 0, 0.0)
     for standing in movable:
-        nodes = standing.plan.nodes
+        nodes, cramped = standing.plan.nodes, layout.cramped(standing.events_per_s)
         for option in _options(layout, nodes, takers):
             # A new order costs next to nothing, while a new replica copies data.
             weight = 1.0 if set(option) == set(nodes) else 0.5
-            gain = weight * layout.gain(nodes, option, standing.load, standing.group)
+            toll = layout.toll(standing, option, cramped)
+            gain = weight * (layout.gain(nodes, option, standing.load, standing.group) - toll)
             nearer = layout.host(nodes[0]).remote - layout.host(option[0]).remote
             score = layout.zones(option) - layout.zones(nodes), nearer, gain
             if score > best_score and layout.apart(option):

@@ -102,6 +102,8 @@ class Pulse:
                 log.warning("this machine is slow: a wait for its %s takes %.3f s, and for its peers' %.3f s", *symptom)
             else:
                 log.info("this machine is no longer slow")
+        if self.cut_off != was_cut_off:
+            log.info("this machine is %s from its peers", "cut off" if self.cut_off else "no longer cut off")
         if (self.slow, self.cut_off) != (was_slow, was_cut_off):
             for callback in self._callbacks:
                 callback()

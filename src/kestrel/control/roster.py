@@ -147,6 +147,7 @@ class Roster:
                 record.member.draining or record.liveness == Liveness.GONE or Role.STORE not in record.member.roles,
                 full=record.has_less_disk_than(limits.FREE_DISK_BYTES),
                 remote=record.member.zone in remote,
+                free_bytes=record.report.disk_free_bytes if record.report.disk_total_bytes else float("inf"),
             )
             for _, record in sorted(self.records.items())
         ]

@@ -13,13 +13,16 @@ import psutil
 
 from kestrel import resources
 
-SAMPLES = 15
+FIRST_SAMPLES, SAMPLES = 9, 15
 TOLERATED = 1.2
 """Like machines measure this far apart."""
 MOST_HANDICAP = 3.0
+STEAL_EVERY_S = 1.0
+STEAL_HALF_LIFE = 120
+"""In samples. A host withholds less once its guest leads less, so leaders would otherwise come straight back."""
 _PROBE_STEPS = 5000
 _PROBE_TRIES = 3
-_LEAST_GIVEN_S = 0.5
+_LEAST_GIVEN_S = 0.8
 """The kernel counts in steps of 10 ms, so the ratio on a nearly idle machine would be noise."""
 
 
@@ -51,19 +54,28 @@ class Speedometer:
     def __init__(self) -> None:
         self._samples: deque[float] = deque(maxlen=SAMPLES)
         self._ran_s, self._waited_s = time.thread_time(), resources.waited_s()
-        self._steal = Steal()
+        self._steal, self._last_stretch, self._withheld = Steal(), 1.0, 0.0
 
     @property
     def work_us(self) -> int:
-        """The time that a fixed piece of work takes here, with waits for a core or the host. 0 until that is known."""
-        return round(1e6 * median(self._samples)) if len(self._samples) == SAMPLES else 0
+        """The time that a fixed piece of work takes here, with waits for a core or the host. 0 until that is known.
+
+        The host's part counts twice, since it comes in long slices, and holds up the network and the disk too.
+        """
+        is_known = len(self._samples) >= FIRST_SAMPLES
+        return round(1e6 * median(self._samples) * (1 + self._withheld) ** 2) if is_known else 0
 
     def sample(self) -> None:
         probe_s = min(_time_probe() for _ in range(_PROBE_TRIES))
         ran_s, waited_s = time.thread_time(), resources.waited_s()
         stretch = 1 + max(0.0, waited_s - self._waited_s) / max(1e-6, ran_s - self._ran_s)
-        self._samples.append(probe_s * stretch * self._steal.stretch())
+        self._samples.append(probe_s * stretch)
         self._ran_s, self._waited_s = ran_s, waited_s
+
+    def sample_steal(self) -> None:
+        """Call it every `STEAL_EVERY_S`."""
+        before, self._last_stretch = self._last_stretch, self._steal.stretch()
+        self._withheld = max(min(before, self._last_stretch) - 1, self._withheld * 0.5 ** (1 / STEAL_HALF_LIFE))
 
 
 def _time_probe() -> float:

@@ -1,31 +1,222 @@
-"""How many stripes a partition's load calls for: quickly more, and slowly fewer. Pure.
+"""How many logs each partition's load calls for: quickly more, and slowly fewer. Callers pass the time.
 
-Each change pauses the partition's impressions for a moment, so the two thresholds lie far apart.
-See `journal/placing-stripes.md`.
+Load is measured in cores, as `effort.py` reports it. Each change pauses the partition's impressions for a moment, so
+the two thresholds lie far apart. See `journal/spreading-by-load.md`.
 """
 
+import logging
 import math
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
 
+from kestrel import levels
+from kestrel.cluster import layouts
+from kestrel.cluster.layouts import Wish
+from kestrel.cluster.reports import PartitionReport
+from kestrel.cluster.view import ClusterView
+from kestrel.control.placement import Condition, Host
+from kestrel.control.roster import Roster
+from kestrel.log.route import COPIES
 from kestrel.timeline.stripes import MOST_STRIPES
 
-RISE_AFTER_S = 2.0
-FALL_AFTER_S = 1800.0
+log = logging.getLogger(__name__)
+
+MOST_CORES, AIMED_CORES = 0.6, 0.35
+"""A log should cost its leader at most the first, and costs the second after a change. The loop has other work too."""
+RISE_AFTER_S = 3.0
+"""At twice the most. A smaller excess must last longer, and a larger one at least `SOONEST_S`."""
+SOONEST_S = 1.0
+LEAST_GROWTH = 1.25
+FALL_AFTER_S, LATEST_FALL_S = 600.0, 86_400.0
+"""The first doubles whenever the logs turn out to be needed again within `REGRET_S`."""
+REGRET_S = 7200.0
+SETTLING_S = 5.0
+"""After a resize or a takeover, a log's figures mean little for this long."""
+CATCH_UP_S = 30.0
+"""What senders may need after a fault or an overload. Their requests mix partitions, so all logs are busier then."""
+CATCH_UP_PATIENCE = 15
+"""In that time an excess must last this many times as long. A ban would never end while overload causes takeovers."""
+REFUSED_WEIGHT = 0.5
+"""A refused event is sent again, and may be refused again."""
+FULL_WEIGHT, REFUSING_WEIGHT = 2.0, 2.5
+"""Senders wait for a log that is at its limit, so nothing shows how much more they have. It counts this many times
+if its node is full, or if it refuses a third of its events."""
+LEADING_SHARE = 0.4
+"""Of the nodes. Leading is under half of an event's cost, and more logs only add messages to every gateway's turn."""
+LEAST_FAIR_LOGS, MINOR_FAIR_LOGS = 1.5, 2.1
+"""A partition whose share of those is below the first keeps one log. Below the second, with under half the load, it
+is minor and is not spread on a guess: two stripes leave its leader nearly as busy, and add 0.1 s to freshness."""
+LEAST_ROOM = 0.6
+"""The share of the nodes that must have room. On six machines near their limit, about half seemed to."""
+FILLING_CORES = 0.55
+"""A full node counts only against a log that costs this much."""
+_QUICK_MEMORY_S, _ROOM_MEMORY_S, _SLOW_MEMORY_S = 0.5, 5.0, 10.0
+_FADED_S = 6 * _SLOW_MEMORY_S
 
 
 class Demand:
-    """For one partition. A log should take at most `most_per_s` events a second, and gets half that at a change."""
+    """One partition's. Pure."""
 
-    def __init__(self, most_per_s: float) -> None:
-        self._most_per_s = most_per_s
-        self._trend, self._since, self._peak = (0, 0), 0.0, 0
+    def __init__(self) -> None:
+        self.cores = 0.0
+        """Its recent peak, which fades. Refusals come in waves, and a change may be decided between two."""
+        self._latest_cores = self._usual_cores = self._excess_s = self._quiet_s = 0.0
+        self._peak, self._fall_after_s = 1, FALL_AFTER_S
+        self._seen_at = self._fell_at = self._held_until = -math.inf
 
-    def logs(self, present: int, events_per_s: float, nodes: int, now: float) -> int:
-        """1 means the partition's own log. More logs than nodes would gain nothing."""
-        enough = max(1, math.ceil(2 * events_per_s / self._most_per_s))
-        direction = 1 if events_per_s > present * self._most_per_s else -1 if 2 * enough <= present else 0
-        if self._trend != (present, direction):
-            self._trend, self._since, self._peak = (present, direction), now, 0
-        self._peak = max(self._peak, enough)
-        if direction > 0 and now - self._since >= RISE_AFTER_S:
-            return max(present, min(enough, nodes, MOST_STRIPES))
-        return self._peak if direction < 0 and now - self._since >= FALL_AFTER_S else present
+    def hold(self, now: float) -> None:
+        """The number of logs is changing."""
+        self._held_until, self._excess_s, self._quiet_s = now + SETTLING_S, 0.0, 0.0
+
+    def observe(self, present: int, cores: float, now: float, is_catching_up: bool = False) -> None:
+        seconds, self._seen_at = min(now - self._seen_at, _QUICK_MEMORY_S), now
+        self._latest_cores += (1 - math.exp(-seconds / _QUICK_MEMORY_S)) * (cores - self._latest_cores)
+        self.cores = max(self._latest_cores, self.cores * math.exp(-seconds / _SLOW_MEMORY_S))
+        self._usual_cores += (1 - math.exp(-seconds / _SLOW_MEMORY_S)) * (cores - self._usual_cores)
+        if now < self._held_until:
+            return
+        excess = min(cores / (present * MOST_CORES) - 1, RISE_AFTER_S / SOONEST_S)
+        if is_catching_up and excess > 0:
+            excess /= CATCH_UP_PATIENCE
+        self._excess_s = min(max(0.0, self._excess_s + seconds * excess), RISE_AFTER_S)
+        if 2 * (enough := _enough_for(self._usual_cores)) <= present:
+            self._quiet_s += seconds
+            self._peak = max(enough, self._peak) if self._quiet_s > _FADED_S else enough
+        else:
+            self._quiet_s = 0.0
+
+    def logs(self, present: int, most: int, now: float) -> int:
+        """1 means the partition's own log. `most` limits only a rise."""
+        if self._excess_s >= RISE_AFTER_S and (more := min(_enough_for(self.cores), most)) >= LEAST_GROWTH * present:
+            is_regretted, self._fell_at = now < self._fell_at + REGRET_S, -math.inf
+            self._fall_after_s = min(self._fall_after_s * (2 if is_regretted else 1), LATEST_FALL_S)
+            return more
+        if self._quiet_s >= self._fall_after_s:
+            self._fell_at = now
+            return self._peak
+        return present
+
+
+def _enough_for(cores: float) -> int:
+    return max(1, math.ceil(cores / AIMED_CORES))
+
+
+class Headroom:
+    """The share of the nodes that have room. It falls at once and rises slowly, so a lull counts for little. Pure."""
+
+    def __init__(self) -> None:
+        self.share = self._usual = 0.0
+        self._seen_at = -math.inf
+
+    def observe(self, share: float, now: float) -> None:
+        seconds, self._seen_at = now - self._seen_at, now
+        self._usual += (1 - math.exp(-seconds / _ROOM_MEMORY_S)) * (share - self._usual)
+        self.share = min(share, self._usual)
+
+
+def most_logs(present: int, share_of_load: float, nodes: int, share_with_room: float) -> int:
+    """Spreading costs more CPU in all, so it pays only if it moves work to nodes that have less.
+
+    In a cluster of three, each node holds every event already.
+    """
+    fair = LEADING_SHARE * nodes * share_of_load
+    if nodes <= COPIES or fair < LEAST_FAIR_LOGS or share_with_room < LEAST_ROOM:
+        return present
+    return min(present + round(nodes * share_with_room), math.ceil(fair - 0.25), MOST_STRIPES)
+
+
+class Spreader:
+    """The coordinator's. `above` is `NodeConfig.spread_above`."""
+
+    def __init__(self, view: ClusterView, roster: Roster, above: int | None) -> None:
+        self._view, self._roster, self._above = view, roster, above
+        self._demands = defaultdict[int, Demand](Demand)
+        self._offered = defaultdict[int, float](float)
+        """By home, in bytes a second."""
+        self._all_offered, self._nodes = 0.0, 0
+        self._terms: dict[int, tuple[list[int], float]] = {}
+        """By home: the terms of the logs that take its impressions, and since when they have been so."""
+        self._headroom = Headroom()
+        self._began_at = math.inf
+        """A new coordinator usually follows a fault, which it has not seen."""
+        self._failed_at = self._rose_at = -math.inf
+
+    def leaders_reports(self, logs: Sequence[int]) -> list[PartitionReport] | None:
+        """None unless all their leaders report."""
+        routes = [self._view.routes.get(number) for number in logs]
+        reports = [self._roster.replica(route.leader, route.partition) for route in routes if route]
+        leading = [report for report in reports if report and report.leading]
+        return leading if len(leading) == len(logs) else None
+
+    def wishes(self, hosts: Sequence[Host], now: float) -> dict[int, Wish]:
+        """New numbers of stripes, for the partitions whose number no operator has chosen."""
+        view, records, changes = self._view, self._roster.records, {}
+        if view.level < levels.NEWEST:
+            return {}
+        fit = [records[host.name].report for host in hosts if not host.retired and host.condition <= Condition.SUSPECT]
+        refused = Counter[int]()
+        for record in records.values():
+            refused.update(record.report.refused_bytes_per_s)
+        self._headroom.observe(sum(report.has_room for report in fit) / (len(fit) or 1), now)
+        self._began_at = min(self._began_at, now)
+        self._failed_at = max([self._began_at, *(record.failed_at for record in records.values())])
+        chosen = [home for home in range(view.settings.partitions) if self._observe(home, refused, now)]
+        self._all_offered, self._nodes = sum(self._offered.values()), len(fit)
+        for home in chosen:
+            demand, present = self._demands[home], max(1, len(view.layout(home).stripes))
+            if self._above is None:
+                most = most_logs(present, self._share_of_load(home), len(fit), self._headroom.share)
+            else:
+                most = min(len(fit), MOST_STRIPES)
+            if (logs := 1 if self._above == 0 else demand.logs(present, most, now)) != present:
+                log.info("partition %d needs %.2f cores, and is to have %d logs", home, demand.cores, logs)
+                changes[home] = Wish(logs if logs > 1 else 0)
+        return changes
+
+    def _observe(self, home: int, refused: Counter[int], now: float) -> bool:
+        """Returns whether the partition's number of logs may be changed now."""
+        demand, layout, wish = self._demands[home], self._view.layout(home), layouts.wish(self._view.documents, home)
+        if is_held := wish.by_operator or bool(layout.planned) or wish.stripes != len(layout.stripes):
+            demand.hold(now)
+        if (reports := self.leaders_reports(layout.stripes or (home,))) is None:
+            return False
+        if (before := self._terms.get(home, ([], now))[0]) != (terms := [report.term for report in reports]):
+            self._terms[home] = terms, now
+            if 0 < len(before) < len(terms):
+                self._rose_at = now
+        if self._above:
+            cores = MOST_CORES * sum(report.events_per_s for report in reports) / self._above
+        else:
+            is_settled = now >= self._terms[home][1] + SETTLING_S
+            needs = [self._need(home, each, refused) if is_settled else need_of(each) for each in reports]
+            cores, self._offered[home] = map(sum, zip(*needs, strict=True))
+        troubled_at = max(self._failed_at, self._rose_at) if self._is_minor(home) else self._failed_at
+        demand.observe(len(reports), cores, now, self._above is None and now < troubled_at + CATCH_UP_S)
+        return not is_held
+
+    def _need(self, home: int, report: PartitionReport, refused: Counter[int]) -> "Need":
+        leader = self._roster.records[self._view.routes[report.partition].leader]
+        return need_of(report, refused[report.partition], leader.report.has_room or self._is_minor(home))
+
+    def _is_minor(self, home: int) -> bool:
+        share = self._share_of_load(home)
+        return 2 * share < 1 and LEADING_SHARE * self._nodes * share < MINOR_FAIR_LOGS
+
+    def _share_of_load(self, home: int) -> float:
+        return self._offered[home] / (self._all_offered or 1)
+
+
+class Need(NamedTuple):
+    cores: float
+    bytes_per_s: float
+
+
+def need_of(report: PartitionReport, refused_bytes_per_s: int = 0, leader_has_room: bool = True) -> Need:
+    """A log that has little to do refuses events, or finds its node full, for other reasons than its own load."""
+    if report.cores < AIMED_CORES or not report.bytes_per_s:
+        return Need(report.cores, report.bytes_per_s)
+    offered = 1 + REFUSED_WEIGHT * refused_bytes_per_s / report.bytes_per_s
+    is_full = not leader_has_room and report.cores >= FILLING_CORES
+    weight = REFUSING_WEIGHT if 2 * refused_bytes_per_s > report.bytes_per_s else FULL_WEIGHT if is_full else 1
+    return Need(report.cores * offered * weight, report.bytes_per_s * offered)

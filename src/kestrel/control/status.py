@@ -119,6 +119,8 @@ class PartitionStatus(Struct, frozen=True, kw_only=True):
     """How many take its impressions."""
     stripes: Annotated[tuple[StripeStatus, ...], levels.NEW] = ()
     """Those logs, if it is spread. Its `events_per_s` and `missing_copies` include theirs."""
+    retiring: Annotated[tuple[StripeStatus, ...], levels.NEW] = ()
+    """Earlier stripes, which it needs until their events are archived."""
 
 
 class Work(Struct, frozen=True):
@@ -145,7 +147,7 @@ class Status(Struct, frozen=True, kw_only=True):
 
     def logs(self) -> dict[int, PartitionStatus | StripeStatus]:
         """The partitions and their stripes, by number."""
-        stripes = {stripe.stripe: stripe for partition in self.partitions for stripe in partition.stripes}
+        stripes = {stripe.stripe: stripe for each in self.partitions for stripe in each.retiring + each.stripes}
         return {**{partition.partition: partition for partition in self.partitions}, **stripes}
 
     def below_level(self) -> set[str]:

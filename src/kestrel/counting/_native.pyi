@@ -1,5 +1,7 @@
 """The hot loops, built from `native/`. Arrays are contiguous, and an argument named `out` is written to."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,10 +23,15 @@ class Router:
     def drain(self) -> tuple[bytes, bytes]:
         """The rows in order of arrival, and for each a `Placement` of `native/body.h`."""
     def pack(
-        self, max_bytes: int, first_bytes: dict[int, int], firsts: NDArray[np.uint32] | None, /
-    ) -> list[tuple[int, bytes, int, int, int, int, int, bytes, bytes]]:
+        self,
+        max_bytes: int,
+        first_bytes: dict[int, int],
+        firsts: NDArray[np.uint32] | None,
+        frame: Callable[[bytes, memoryview], bytes] | None,
+        /,
+    ) -> list[tuple[int, bytes, int, int, int, int, int, bytes, bytes, bytes]]:
         """`drain` as batches: the partition, the body, where its long texts begin, the rows' size, number, earliest and
-        latest times, their ordinals, and their types' numbers."""
+        latest times, their ordinals and types' numbers, and what `frame` made of an `extra` that is set apart."""
 
 def scan_rows(rows: _Bytes, /) -> tuple[bytes, bytes, bytes, int]:
     """The times, types and texts' bounds of the whole rows that `rows` begins with, and where those end."""
@@ -53,13 +60,16 @@ def read_members(extra: Text, names: Text, keys: int, /) -> tuple[bytes, bytes]:
     For the first `keys` names, a number must be an integer.
     """
 
-def read_amounts(text: Text, out: NDArray[np.int64], /) -> None:
+def read_amounts(text: Text, where: Mask, out: NDArray[np.int64], /) -> None:
     """In millionths. -1 stands for a missing one."""
+
+def typed_measures(where: Mask, valid: Mask, amounts: NDArray[np.int64], bits: int, out: NDArray[np.int64], /) -> bool:
+    """Writes each record's measures of `Part.SUMMED`. Returns whether any amount is missing, or needs a third limb."""
 
 def view_keys(*fields: Text) -> tuple[bytes, bytes]:
     """The bounds and text of each record's key, a JSON array."""
 
-def hash_keys(texts: tuple[Text, ...], flag: Mask | None, out: Keys, /) -> None: ...
+def hash_keys(texts: tuple[Text, ...], flag: Mask | None, salt: bytes, out: Keys, /) -> None: ...
 
 class Matcher:
     def flag(self, text: Text, out: Mask, /) -> None:
@@ -144,13 +154,14 @@ class Tally:
         minute: _Minutes,
         kinds: NDArray[np.uint8] | None,
         where: Mask,
-        amounts: NDArray[np.int64] = ...,
+        amounts: NDArray[np.int64] | None = None,
+        seconds: NDArray[np.int64] | None = None,
         /,
     ) -> None:
-        """Without `kinds`, each record has four amounts."""
+        """Without `kinds`, each record has four amounts. `seconds` has four more, for its cell's second row."""
     def size(self, advertiser: bytes, start: int, end: int, /) -> int: ...
     def cells(
-        self, advertiser: bytes, start: int, end: int, campaign: bytes | None, named: bool, /
+        self, advertiser: bytes, start: int, end: int, campaign: bytes | None, named: bool, second: bool = False, /
     ) -> list[tuple[int, bytes, bytes]]: ...
     def render(
         self,
@@ -160,11 +171,16 @@ class Tally:
         types: list[tuple[bytes, bool, Tally, Tally]] = ...,
         /,
     ) -> bytes:
-        """Each of `types` has a name, whether it is summed, its tally, and the tally of its rare measures."""
+        """A window's `campaigns`, or a view's `rows`.
+
+        Each of `types` has a name, whether it is summed, its tally, and the tally of its rare measures.
+        """
     def changed(
         self, since: int, until: int, among: list[str] | None, stamp: int, /
     ) -> list[tuple[int, int, list[str]]]: ...
-    def export(self, start: int, end: int, /) -> tuple[_Dictionary, _Dictionary, bytes, bytes]: ...
-    def digest(self, start: int, end: int, /) -> int: ...
+    def export(self, start: int, end: int, /) -> tuple[_Dictionary, _Dictionary, bytes, bytes]:
+        """The counts are four columns, or eight if there are second rows."""
+    def digest(self, start: int, end: int, advertiser: bytes = ..., /) -> int:
+        """Except for the campaigns' basic counts, that of rows that were added up is the sum of their digests."""
     def forget(self, until: int, /) -> None: ...
     def memory_bytes(self) -> int: ...

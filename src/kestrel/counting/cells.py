@@ -4,7 +4,7 @@ import struct
 from pickle import PickleBuffer
 from typing import Any, NamedTuple
 
-_NAME_END = b"\xfe"
+NAME_END = b"\xfe"
 """UTF-8 never holds this byte."""
 
 
@@ -18,10 +18,10 @@ class Cells(NamedTuple):
     @property
     def is_nameless(self) -> bool:
         """Whether its only cell is that of a view's overflow."""
-        return self.names == _NAME_END
+        return self.names == NAME_END
 
     def keys(self, prefix: bytes = b"") -> list[bytes]:
-        return (prefix + self.names.replace(_NAME_END, _NAME_END + prefix)).split(_NAME_END)[:-1]
+        return (prefix + self.names.replace(NAME_END, NAME_END + prefix)).split(NAME_END)[:-1]
 
     def by_campaign(self) -> dict[str, tuple[int, int, int, int]]:
         return dict(zip(map(bytes.decode, self.keys()), struct.iter_unpack("4" + self.code, self.counts), strict=True))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from copy import copy
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -9,8 +10,9 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
-from kestrel.counting.batches import TEXT_FIELDS, Loose, Rows, bodies
+from kestrel.counting.batches import TEXT_FIELDS, Bodies, Loose, Rows
 from kestrel.counting.epoch import Exemption
+from kestrel.counting.extras import Extras, with_extras
 from kestrel.counting.text import BOOL, INT32, INT64, UINT32, Mask, Text
 from kestrel.counting.types import Types
 from kestrel.errors import Damaged
@@ -33,7 +35,7 @@ def _unplaced() -> NDArray[np.int64]:
 
 
 class Columns:
-    __slots__ = ("_span", "_time", "click", "exempt", "ipv4", "minute", "position", "text", "types")
+    __slots__ = ("_span", "_time", "apart", "click", "exempt", "ipv4", "minute", "position", "text", "types")
 
     def __init__(
         self,
@@ -60,11 +62,16 @@ class Columns:
         self.types = types
         """None if all are impressions or clicks. An event of an added type is no click, and goes with impressions."""
         self._span = span
+        self.apart: tuple[Text, Sequence[Extras]] | None = None
+        """If some of the column `extra` is still compressed: the other values, and those."""
 
     @classmethod
-    def from_rows(cls, rows: Rows, first: int = 0) -> "Columns":
+    def from_rows(cls, rows: Rows | list[Rows], first: int = 0) -> "Columns":
         """Raises `Damaged` unless `rows` is whole batches of a known version. Positions count up from `first`."""
-        pieces, records, typed = bodies(rows)
+        bodies = Bodies()
+        for each in rows if isinstance(rows, list) else (rows,):
+            bodies.add(each)
+        pieces, records, typed, extras = bodies.pieces, bodies.records, bodies.typed, bodies.extras
         try:
             time, minute, click, span, data, bounds, codes, values, ips = _native.read_batches(pieces, records)
         except ValueError as error:
@@ -81,6 +88,10 @@ class Columns:
 
         minutes, clicks = np.frombuffer(minute, INT64), np.frombuffer(click, BOOL)
         columns = cls(lambda: np.frombuffer(time, INT64), minutes, clicks, text, span)
+        if extras:
+            whole = cache(lambda: with_extras(text("extra"), extras))
+            columns.text = lambda name: whole() if name == "extra" else text(name)
+            columns.apart = text("extra"), extras
         if ips:
             columns.ipv4 = lambda: np.frombuffer(ips, UINT32)
         if typed:
@@ -148,6 +159,12 @@ class Columns:
         """Those of the selected records that are impressions or clicks."""
         return among > self.types.is_added if self.types else among
 
+    def placed(self, first: int) -> "Columns":
+        """The same records, with positions that count up from `first`."""
+        columns, count = copy(self), len(self)
+        columns.position = lambda: np.arange(first, first + count)
+        return columns
+
     def exempting(self, exempt: Sequence[Exemption]) -> "Columns":
         columns = copy(self)
         columns.exempt = exempt
@@ -198,6 +215,10 @@ def select_rows(rows: Rows, keep: Mask) -> bytes:
     columns = Columns.from_rows(rows)
     if len(keep) != len(columns):
         raise Damaged(f"expected {len(keep)} events, found {len(columns)}")
+    return pack_selected(columns, keep)
+
+
+def pack_selected(columns: Columns, keep: Mask) -> bytes:
     added, numbers = columns.types or ((), columns.click)
     loose = Loose(tuple(map(columns.text, TEXT_FIELDS)), columns.time, numbers.tobytes())
     return loose.pack(keep.nonzero()[0].astype(INT32), added).rows if keep.any() else b""

@@ -9,9 +9,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.counting import _native
-from kestrel.counting.batches import TEXT_FIELDS, frame, frame_types, scan_rows
+from kestrel.counting.batches import TEXT_FIELDS, frame, frame_extras, frame_types, scan_rows
 from kestrel.counting.columns import Columns
 from kestrel.counting.routing import Logs
 from kestrel.counting.text import INT64, UINT32
@@ -88,9 +88,15 @@ class Chunk(Struct, frozen=True, gc=False):
 class Router:
     """Collects the valid events of many bodies. It is for one thread at a time; large bodies let others run."""
 
-    def __init__(self, partitions: int, added_types: Callable[[], Sequence[str]] = tuple) -> None:
+    def __init__(
+        self,
+        partitions: int,
+        added_types: Callable[[], Sequence[str]] = tuple,
+        level: Callable[[], int] = lambda: levels.PREVIOUS,
+    ) -> None:
         """`added_types` is asked before each body, and should return the same object for as long as they hold."""
         self._added_types, self._added = added_types, list[str]()
+        self._level = level
         self._unspread = Logs(partitions, {})
         self._admitted: Sequence[str] = ()
         self._router = _native.Router(
@@ -109,25 +115,24 @@ class Router:
             if problem := _OTHER_OPENINGS.get(bytes(body[:2])):
                 raise Invalid(problem)
             body = _without_mark(body)
-        try:
-            return self._add(body, array)
-        except Malformed:
-            if not _LINES.match(body):
-                raise
-        return self._add(body, False)
+        while True:
+            try:
+                events, rejected, flawed = self._router.add(body, array)
+            except ValueError as error:
+                is_malformed = "not valid JSON" in str(error)
+                if not (is_malformed and array and _LINES.match(body)):
+                    raise (Malformed if is_malformed else Invalid)(str(error)) from None
+                array = False
+                continue
+            if not flawed:
+                return events, rejected
+            body = _mended(body, flawed)
 
     def _admit(self, types: Sequence[str]) -> None:
         """Rows that wait to be drained have their types' numbers already, so the list only grows."""
         added = [*dict.fromkeys([*self._added, *types])]
         self._router.admit(b"".join(struct.pack(f"{1 + TYPE_BYTES}p", name.encode()) for name in added))
         self._added, self._admitted = added, types
-
-    def _add(self, body: Body, document: bool) -> tuple[int, list[tuple[int, str]]]:
-        try:
-            events, rejected, flawed = self._router.add(body, document)
-        except ValueError as error:
-            raise (Malformed if "not valid JSON" in str(error) else Invalid)(str(error)) from None
-        return self._add(_mended(body, flawed), document) if flawed else (events, rejected)
 
     def drain(
         self, max_bytes: int = sys.maxsize, first_bytes: dict[int, int] | None = None, logs: Logs | None = None
@@ -138,9 +143,10 @@ class Router:
         """
         logs = logs or self._unspread
         by_index = {logs.indexes[log]: size for log, size in (first_bytes or {}).items() if log in logs.indexes}
-        chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts)
-        for index, body, plain, size, count, earliest, latest, places, types in packed:
-            rows = frame(body, plain, count, size)
+        apart = frame_extras if self._level() >= levels.NEWEST else None
+        chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts, apart)
+        for index, body, plain, size, count, earliest, latest, places, types, extras in packed:
+            rows = extras + frame(body, plain, count, size)
             if self._added:
                 rows = frame_types(self._added, types) + rows
             chunks.append(Chunk(logs.numbers[index], rows, size, count, earliest, latest, places))

@@ -82,20 +82,15 @@ def id_keys(columns: Columns, salt: bytes = b"") -> Keys:
 
 def keys_of(columns: Columns, ids: Text, salt: bytes) -> Keys:
     """The salt's 16 bytes shift each advertiser's keys by a secret amount, so no id can be aimed at another's."""
-    keys = hash_keys(advertiser := columns.text("advertiser"), ids, flag=columns.click)
+    keys = hash_keys(columns.text("advertiser"), ids, flag=columns.click, salt=salt)
     if types := columns.types:
         keys += hash_keys(types.text) * types.is_added[:, None]
-    if salt:
-        keys += shifts(advertiser, salt)
     return keys
 
 
 def shifts(advertiser: Text, salt: bytes) -> Keys:
     """What the salt adds to each record's key."""
-    shift = hash_keys(advertiser)
-    for word, factor in zip(shift.T, np.frombuffer(salt, "<u8"), strict=True):
-        word *= factor
-    return shift
+    return hash_keys(advertiser, salt=salt) - hash_keys(advertiser)
 
 
 class Counter:
@@ -123,11 +118,19 @@ class Counter:
         """Count the records, or only those that `where` selects."""
         where = np.ones(len(columns), np.bool_) if where is None else np.ascontiguousarray(where)
         kinds = self.classify(columns, schedule, where)
-        names = columns.text("advertiser"), columns.text("campaign")
-        self._tally.add(*names, columns.minute, kinds, columns.built_in(where))
-        self.measure(self.tallies, columns, schedule, kinds, where)
+        owed = columns.built_in(where).copy()
+        self.measure(self.tallies, columns, schedule, kinds, where, owed)
+        self._tally.add(columns.text("advertiser"), columns.text("campaign"), columns.minute, kinds, owed)
 
-    def measure(self, tallies: Tallies, columns: Columns, schedule: Schedule, kinds: Kinds, where: Mask) -> None:
+    def measure(
+        self,
+        tallies: Tallies,
+        columns: Columns,
+        schedule: Schedule,
+        kinds: Kinds,
+        where: Mask,
+        owed: Mask | None = None,
+    ) -> None:
         """Follows `classify`. Adds the added types, sums and views, each as the epoch of its minute declares them."""
         if not columns.types and len(schedule) <= _FEW_EPOCHS and not has_measures(schedule):
             return
@@ -138,7 +141,7 @@ class Counter:
                 if 2 * np.count_nonzero(some) < len(some):
                     tallies.measure(columns.take(some), piece, kinds[some], some[some])
                 else:
-                    tallies.measure(columns, piece, kinds, some)
+                    tallies.measure(columns, piece, kinds, some, owed)
 
     def classify(self, columns: Columns, schedule: Schedule, where: Mask) -> Kinds:
         """Judges each record. Tallies and `Sums` only add up the result."""
@@ -240,10 +243,12 @@ class Counter:
         found = self._tally.cells(utf8(advertiser), start, end, None if campaign is None else utf8(campaign), named)
         return {minute: Cells(names, counts) for minute, names, counts in found}
 
-    def figures(self, advertiser: str, minute: int, name: str | None = None, view: str = "") -> dict[str, Tally]:
-        """One window's campaigns, or its keys in a view, in the order in which they appeared."""
-        rows = self.tallies.rows(advertiser, minute, minute + 1, name, view).get(minute, {})
-        return tallies_of({space: cells.by_campaign() for space, cells in rows.items()})
+    def total(self, advertiser: str, minute: int, campaign: str | None = None) -> Tally:
+        """Of one window's campaigns, or of that one."""
+        rows = self.tallies.rows(advertiser, minute, minute + 1, campaign, named=False).get(minute, {})
+        measures = {space: np.frombuffer(cells.counts, cells.code) for space, cells in rows.items()}
+        totals = {space: {"": [int(each[kind::4].sum()) for kind in range(4)]} for space, each in measures.items()}
+        return tallies_of(totals).get("", Tally())
 
     def render(self, advertiser: str, minute: int, campaign: str | None = None) -> bytes:
         """One window's `campaigns` object, as JSON. Given a campaign, it holds no other."""
@@ -302,6 +307,9 @@ def pieces_of(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Iterato
 def by_epoch(columns: Columns, schedule: Schedule, where: Mask) -> Iterator[tuple[Epoch, Mask]]:
     """It visits only the epochs that have selected records, since late ones may lie thousands of epochs apart."""
     minute = columns.minute
+    if schedule[-1][0] <= columns.span[0] and where.any():
+        yield schedule[-1][1], where
+        return
     while where.any():
         _, end, epoch = next(epoch_ranges(schedule, max(0, int(minute[where].min())), END_OF_TIME))
         yield epoch, where & (minute < end)

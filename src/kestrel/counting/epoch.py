@@ -114,6 +114,15 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
         """Whether it has a sum or a view, for any minute."""
         return bool(self.sums or self.views or (self.earlier and any(e.has_measures() for _, e in self.earlier)))
 
+    def without_views(self) -> "Epoch":
+        """For a recount of which only the campaigns are wanted."""
+        earlier = tuple((until, each.without_views()) for until, each in self.earlier)
+        return replace(self, views={}, earlier=earlier) if self.has_measures() else self
+
+    def rows_for_an_event(self) -> int:
+        """About how many rows of counts an event makes, at most, if it is alone in its minute."""
+        return max((1 + len(piece.views)) * (1 + bool(piece.sums)) for _, piece in self.pieces())
+
     def custom_rules(self) -> bool:
         """Whether it has any, for any minute."""
         return bool(self.rules.custom) or any(epoch.rules.custom for _, epoch in self.earlier)

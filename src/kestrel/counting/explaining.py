@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from kestrel.counting.caught import Caught, added
+from kestrel.counting.caught import Caught, added, of_type
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Schedule
@@ -74,6 +74,17 @@ class Catcher(Counter):
         self._note(CLICK_CAP, columns, out > before)
 
     def _note(self, rule: str, columns: Columns, failing: Mask) -> None:
-        if events := int(np.count_nonzero(columns.built_in(failing))):
-            clicks = int(np.count_nonzero(failing & columns.click))
-            self.caught = added(self.caught, {rule: (events - clicks, clicks)})
+        if own := caught_in(rule, columns, failing):
+            self.caught = added(self.caught, own)
+
+
+def caught_in(rule: str, columns: Columns, failing: Mask) -> Caught:
+    caught: Caught = {}
+    if events := int(np.count_nonzero(columns.built_in(failing))):
+        clicks = int(np.count_nonzero(failing & columns.click))
+        caught[rule] = events - clicks, clicks
+    if types := columns.types:
+        for name, events in zip(types.names, np.bincount(types.numbers[failing]).tolist(), strict=False):
+            if events and name in types.added:
+                caught |= of_type(rule, name, events)
+    return caught

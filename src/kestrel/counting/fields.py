@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch
-from kestrel.counting.text import INT64, Text
+from kestrel.counting.text import INT64, Mask, Text
 from kestrel.counting.types import Types
 
 _COLUMNS = ("advertiser", "campaign", "publisher", "server")
@@ -33,10 +33,10 @@ class NamedFields:
         self._keys.update(zip(further, texts, strict=False))
         self._amounts = dict(zip(summed, texts[len(further) :], strict=True))
 
-    def amounts(self, field: str, records: NDArray[np.intp]) -> NDArray[np.int64]:
-        """Some records' values of a summed field, in millionths. -1 stands for a missing one."""
-        amounts = np.empty(len(records), INT64)
-        _native.read_amounts(self._amounts[field].take(records.astype(np.int32)), amounts)
+    def amounts(self, field: str, where: Mask) -> NDArray[np.int64]:
+        """The values of a summed field, in millionths. -1 stands for a missing one. Records not selected have 0."""
+        amounts = np.empty(len(where), INT64)
+        _native.read_amounts(self._amounts[field], where, amounts)
         return amounts
 
     def keys(self, fields: Iterable[str]) -> Text:

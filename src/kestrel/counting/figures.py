@@ -12,6 +12,7 @@ from kestrel.counting.spaces import LIMB_BITS, Counts, Part, Space
 Name = TypeVar("Name")
 
 _MILLION = 1_000_000
+_PLACES = {"impression": 0, "click": 1}
 
 
 def sum_text(millionths: int) -> str:
@@ -130,8 +131,8 @@ def _add_type(
     rows: Mapping[Space, Mapping[Name, Sequence[int]]],
     basic: Mapping[Name, Sequence[int]],
 ) -> None:
-    kind, is_summed, rare = space.type, space.part == Part.SUMMED, rows.get(space._replace(part=Part.RARE), {})
-    place = {"impression": 0, "click": 1}.get(kind)
+    view, kind, part = space
+    is_summed, rare, place = part == Part.SUMMED, rows.get(Space(view, kind, Part.RARE), {}), _PLACES.get(kind)
     for name, (count, invalid, low, middle) in rows[space].items():
         if not (count or invalid):
             continue

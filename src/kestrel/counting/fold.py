@@ -13,6 +13,8 @@ from kestrel.settings import Settings
 
 __all__ = ["DUPLICATE", "ECHOES_LATE", "LATE", "Fold"]
 
+_SHARE_EVENTS = 20_000
+
 
 class Fold:
     """For one thread at a time. If a call raises, it may have been applied in part: discard the fold."""
@@ -20,6 +22,8 @@ class Fold:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._closed_until = 0
+        self.click_share = 0.0
+        """Of about the last `_SHARE_EVENTS`."""
         self.ids = Ids(settings)
         self.counter = Counter()
         self.counts = self.counter.counts
@@ -51,6 +55,8 @@ class Fold:
         be forgotten by now, so it can be a duplicate without having that flag. Raises `DamagedRun`.
         """
         self._close(closed_until)
+        clicks = int(np.count_nonzero(columns.click))
+        self.click_share = (self.click_share * _SHARE_EVENTS + clicks) / (_SHARE_EVENTS + len(columns))
         keying, lookup = Keying(columns.minute, self.ids.settings), lookup or self.look_up(columns, closed_until)
         return keying.verdicts(self._flags(lookup, keying.minute, closed_until, columns.span))
 

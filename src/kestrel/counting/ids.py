@@ -37,7 +37,7 @@ _FIRST_SHARE = 8
 _MOVED_SHARE, _MOVED_FOR_EACH_ID, _LEAST_MOVED = 4, 4, 4096
 """A table that is at most a quarter of the next one moves into that, four ids for each that arrives."""
 _PREPARED_FROM_IDS, _PREPARED_AT = 2**15, 7 / 8
-"""Once a table of this size is that full, each batch clears a page of the next one."""
+"""Once a table of this size is that full, each batch clears a page of the next one. Large batches begin sooner."""
 _ENTRY = np.dtype([("key", np.uint64, 2), ("stamp", np.uint32)])
 _HUGE_PAGE = 2 << 20
 
@@ -256,7 +256,8 @@ class Ids:
         if last and (room := last.capacity - last.count) >= records:
             larger = max((table.capacity for table in self._spare), default=0)
             can_leave_first = _MOVED_SHARE * last.capacity < min(larger, self._expected)
-            if last.capacity < _PREPARED_FROM_IDS or not (can_leave_first or last.count > _PREPARED_AT * last.capacity):
+            is_due = last.count > _PREPARED_AT * last.capacity or room < records * self._batches_to_prepare(last)
+            if last.capacity < _PREPARED_FROM_IDS or not (can_leave_first or is_due):
                 return last
             (table := self._next_table(generation, self._held(generation) + room, records)).clear_some()
             if not (can_leave_first and table.is_clear):
@@ -267,6 +268,11 @@ class Ids:
         table.begin(generation)
         self._tables.append(table)
         return table
+
+    def _batches_to_prepare(self, table: _Table) -> int:
+        """About as many as the next table's slots will have pages. Its first batch can clear three itself."""
+        capacity = max(self._expected, min(16 * table.capacity, table.capacity + _MOST_GROWTH))
+        return capacity * 4 // 3 * _SLOT_BYTES // _HUGE_PAGE - 3
 
     def _merge_some(self, older: _Table, table: _Table, records: int) -> None:
         """Every id is looked for in every table, and a search of a full one costs more than moving an id once."""
@@ -335,6 +341,12 @@ class Ids:
         run.generations = range(INHERITED, run.generations.stop)
         if run.end > self._floor and all(each.path != run.path for each in self.runs):
             self.runs = sorted([run, *self.runs], key=lambda run: -run.end)
+
+    def absorb(self, other: "Ids") -> None:
+        """Takes all that the other has inherited. It can't be used afterwards."""
+        self._tables = [*other._tables, *self._tables]
+        for run in other.runs:
+            self.inherit(run)
 
     def seal(self, since: int, least: int) -> Contents | None:
         """The ids of the generations from `since` on, or None if they are fewer than `least`."""

@@ -130,12 +130,15 @@ class _Fractional(str):
     """The text of a JSON number that has a fraction or an exponent."""
 
 
+_decode = json.JSONDecoder(parse_int=str, parse_float=_Fractional).decode
+
+
 def field_of(event: Event, name: str) -> object:
     """A number is given as its text. An archived record has its further fields in `extra`, as JSON."""
     if name in ("type", "advertiser", "campaign", "publisher", "server"):
         return text_of(event, name)
     text = (event.get("extra") or "{}") if "position" in event else json.dumps({name: event.get(name)})
-    return json.loads(text, parse_int=str, parse_float=_Fractional).get(name)
+    return _decode(text).get(name)
 
 
 def key_of(value: object) -> str | None:

@@ -46,6 +46,15 @@ class Space(NamedTuple):
         return MARK + f"{self.view}/{self.type}/{self.part}/".encode() if self != CAMPAIGNS else b""
 
     @property
+    def second(self) -> "Space":
+        """Its view's summed impressions. Nearly every name has those, so a tally keeps them beside the basic row."""
+        return Space(self.view, "impression", Part.SUMMED)
+
+    @property
+    def is_second(self) -> bool:
+        return self[1:] == ("impression", Part.SUMMED)
+
+    @property
     def code(self) -> str:
         """`Cells.code`: a minute's basic counts have 32 bits, and its other measures 64."""
         return "I" if self.part == Part.BASIC else "q"

@@ -1,87 +1,158 @@
 """The rows of every space in memory, and the rows that an event adds to them."""
 
 from bisect import insort
-from typing import Any
+from collections.abc import Iterable, Iterator
+from functools import partial
+from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
-from kestrel.counting import _native
+from kestrel.counting import _native, tables
 from kestrel.counting.cells import Cells
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.fields import NamedFields
+from kestrel.counting.shelf import Shelf, weight
 from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, LIMB_BITS, VIEW_KEYS, Part, Space, split_space
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text, utf8
 from kestrel.counting.types import BUILT_IN_TYPES
+from kestrel.limits import MIB
 from kestrel.settings import END_OF_TIME
 
 Kinds = NDArray[np.uint8]
 """For each record: 1 for a click, plus 2 if it is invalid. Added types apart, that is a place in `COUNT_NAMES`."""
 
-_INVALID, _LIMB = 2, 2**LIMB_BITS - 1
+_INVALID = 2
+_SECOND = CAMPAIGNS.second[1:]
+
+VIEW_BYTES = 32 * MIB, 160 * MIB
+EARNED_BYTES = 64
+"""Tallies earn their memory by adding up records. Those of views may take this much for each, within `VIEW_BYTES`."""
+PACKED_FOR_A_ROW = 3
+"""The shelf packs this many keys for each row that is added. So it keeps ahead, and no call takes long."""
+TABLE_ROWS = 2**16
+
+
+_Types = list[tuple[bytes, bool, _native.Tally, _native.Tally]]
+"""In order, as `Tally.render` takes them."""
+
+
+class Addition(NamedTuple):
+    """The arguments of `Tally.add`."""
+
+    advertiser: Text
+    names: Text
+    minute: NDArray[np.int64]
+    kinds: Kinds | None
+    where: Mask
+    amounts: NDArray[np.int64] | None = None
+    seconds: NDArray[np.int64] | None = None
 
 
 class Tallies:
-    """Its rows depend only on which events it has been given, and not on their order or on who counted them first."""
+    """Its rows depend only on which events it has been given, and not on their order or on who counted them first.
+
+    Each space has a tally, except `Space.second`. When the tallies of views grow too large, they move to the shelf. A
+    window comes back when it is read.
+    """
 
     def __init__(self) -> None:
         self.campaigns = _native.Tally()
         self._others: dict[str, dict[Space, _native.Tally]] = {}
         """By view. It stays empty in a cluster that has no added types, sums or views."""
-        self.types: list[tuple[bytes, bool, _native.Tally, _native.Tally]] = []
-        """The campaigns' types in order, as `Tally.render` takes them."""
+        self.types: _Types = []
+        self._types = {"": self.types}
+        """By view."""
+        self.shelf = Shelf(VIEW_KEYS)
+        self._added = 0
+        """To the present tallies of views."""
+        self._lacks_rows = False
+        """A read has failed while it moved a window. Its caller doesn't know that it should discard the tallies."""
 
     def __bool__(self) -> bool:
         """Whether it may have rows beyond the campaigns' basic counts."""
-        return bool(self._others)
+        return bool(self._others or self.shelf)
 
     def _tally(self, space: Space) -> _native.Tally:
         if space == CAMPAIGNS:
             return self.campaigns
         if space not in (tallies := self._others.setdefault(space.view, {})):
             tallies[space] = _native.Tally(VIEW_KEYS) if space.part == Part.BASIC else _native.Tally(0, True)
-            if not space.view and space.part != Part.RARE:
-                rare = self._tally(space._replace(part=Part.RARE))
-                insort(self.types, (space.type.encode(), space.part == Part.SUMMED, tallies[space], rare))
+            if space.part in (Part.COUNTED, Part.SUMMED):
+                self._list_type(space, tallies[space])
         return tallies[space]
+
+    def _list_type(self, space: Space, tally: _native.Tally) -> None:
+        types = self._types.setdefault(space.view, [])
+        if tally not in [each[2] for each in types]:
+            rare = self._tally(space._replace(part=Part.RARE))
+            insort(types, (space.type.encode(), space.part == Part.SUMMED, tally, rare))
 
     def _each(self) -> list[tuple[Space, _native.Tally]]:
         return [(CAMPAIGNS, self.campaigns), *(item for each in self._others.values() for item in each.items())]
 
-    def measure(self, columns: Columns, epoch: Epoch, kinds: Kinds, where: Mask) -> None:
-        """Adds the selected records to every row but the campaigns' counts of impressions and clicks."""
+    def _add(self, space: Space, rows: Addition) -> None:
+        (tally := self._tally(space)).add(*rows)
+        if rows.seconds is not None:
+            self._list_type(space.second, tally)
+
+    def measure(self, columns: Columns, epoch: Epoch, kinds: Kinds, where: Mask, owed: Mask | None = None) -> None:
+        """Adds the selected records to every row but the campaigns' counts of impressions and clicks.
+
+        `owed` has the records that those counts still lack. It loses any that one search could count as well as sum.
+        """
         fields = NamedFields(columns, epoch)
         typed = _typed_rows(fields, epoch, kinds, where)
-        advertiser, minute, added = columns.text("advertiser"), columns.minute, fields.types.is_added
-        amounts = np.logical_not(added).astype(INT64)
+        advertiser, minute = columns.text("advertiser"), columns.minute
+        amounts = np.logical_not(columns.types.is_added).astype(INT64) if columns.types else None
+        summed, seconds = typed.pop(_SECOND, (None, None))
         for view in "", *epoch.views:
             names = fields.keys(epoch.views[view]) if view else columns.text("campaign")
-            if view or columns.types:
-                self._tally(Space(view)).add(
-                    advertiser, names, minute, kinds, where if view else where & added, amounts
-                )
-            for type, part, some, measures in typed:
-                self._tally(Space(view, type, part)).add(advertiser, names, minute, None, some, measures)
-        self._apply_overflow(*columns.span)
+            rows = Addition(advertiser, names, minute, kinds, where, amounts, seconds)
+            if view:
+                self._add(Space(view), rows)
+            elif summed is not None and owed is not None:
+                self._add(CAMPAIGNS, rows)
+                np.greater(owed, where, out=owed)
+            elif summed is not None or columns.types:
+                some = where & fields.types.is_added | (False if summed is None else summed)
+                self._add(CAMPAIGNS, rows._replace(where=some, amounts=np.zeros(len(where), INT64)))
+            for (type, part), (some, measures) in typed.items():
+                self._add(Space(view, type, part), Addition(advertiser, names, minute, None, some, measures))
+        if epoch.views:
+            self._apply_overflow(*columns.span)
+            self._make_room(len(where) * len(epoch.views))
 
     def load(self, table: pa.Table) -> None:
         """Adds rows that `table` gave. They may come in any order, and in slices."""
-        for batch in filter(len, table.to_batches()):
-            spaces, advertiser = _split_spaces(batch.column("advertiser"))
+        for batch in filter(len, table.to_batches(TABLE_ROWS)):
+            spaces, advertiser = tables.split_spaces(batch.column("advertiser"))
             names, minute = Text.from_arrow(batch.column("campaign")), batch.column("minute").to_numpy().astype(INT64)
             measures = np.stack([batch.column(name).to_numpy() for name in COUNT_NAMES], axis=1, dtype=INT64)
             for space, some in spaces.items():
-                self._tally(space).add(advertiser, names, minute, None, some, measures)
+                self._load(space, Addition(advertiser, names, minute, None, some, measures))
+                if space.view and space.part == Part.BASIC:  # A row earns as much memory as its events did.
+                    self._added += max(0, int(measures[some].sum()) - int(some.sum()))
             if self._others:
                 self._apply_overflow(int(minute.min()), int(minute.max()) + 1)
+                self._make_room(len(batch))
+
+    def _load(self, space: Space, rows: Addition) -> None:
+        if space.is_second:
+            space, rows = Space(space.view), rows._replace(amounts=np.zeros_like(rows.amounts), seconds=rows.amounts)
+        self._add(space, rows)
 
     def take(self, other: "Tallies", until: int) -> None:
         """Takes the other's minutes before `until`, where it must have none of its own. It copies no row."""
         for space, tally in other._each():
             self._tally(space).swap(tally, until)
+            if not space.type and tally in [each[2] for each in other._types.get(space.view, ())]:
+                self._list_type(space.second, self._tally(space))
+        self.shelf.take(other.shelf, until)
+        self._added += other._added
 
     def _apply_overflow(self, start: int, end: int) -> None:
         for view, tallies in self._others.items():
@@ -89,53 +160,166 @@ class Tallies:
                 for tally in tallies.values():
                     tally.collapse(basic, start, end)
 
+    def _make_room(self, added: int) -> None:
+        self._check_whole()
+        self._added += added
+        if self.shelf.is_packing:
+            for window in self.shelf.pack(PACKED_FOR_A_ROW * added):
+                self._recall(*window)
+            return
+        size = sum([tally.memory_bytes() for view, each in self._others.items() if view for tally in each.values()])
+        if size > min(max(VIEW_BYTES[0], EARNED_BYTES * self._added), VIEW_BYTES[1]):
+            self._added = 0
+            for view in filter(None, [*self._others]):
+                self.shelf.receive(view, self._others.pop(view))
+                self._types.pop(view, None)
+
+    def _recall(self, view: str, minute: int, advertiser: bytes) -> int:
+        """Brings a window back from the shelf, and returns how many rows that were."""
+        self._check_whole()
+        total, self._lacks_rows = 0, True
+        for space, cells in self.shelf.remove(view, minute, advertiser).items():
+            total += (count := len(measures := tables.measures_of(cells)))
+            owner = Text(advertiser, np.array([0, len(advertiser)], INT32), 0, 1, 1, np.zeros(count, INT32))
+            rows = owner, tables.names_of(cells), np.full(count, minute), None, np.ones(count, BOOL), measures
+            self._load(space, Addition(*rows))
+        self._apply_overflow(minute, minute + bool(total))
+        self._lacks_rows = False
+        return total
+
+    def _check_whole(self) -> None:
+        if self._lacks_rows:
+            raise MemoryError("a view's live rows were lost while they were being unpacked")
+
+    def _settle(self, start: int, end: int) -> None:
+        """Afterwards no window that has overflowed has rows on the shelf."""
+        for view, minute in self.shelf.minutes(start, end):
+            tally = self._tally(Space(view))
+            present = {
+                utf8(name) for at, _, own in tally.changed(0, minute + 1, None, 0) if at == minute for name in own
+            }
+            for advertiser, keys in self.shelf.sizes(view, minute).items():
+                if advertiser in present:
+                    window = advertiser, minute, minute + 1
+                    keys += VIEW_KEYS if tally.cells(*window, b"", False) else tally.size(*window)
+                if keys > VIEW_KEYS:
+                    self._recall(view, minute, advertiser)
+
     def has_types(self) -> bool:
         """Whether any campaign may have more than its basic counts."""
         return "" in self._others
 
-    def size(self, advertiser: str, start: int, end: int, view: str = "") -> int:
-        """How many names the minutes have in all, without looking at any."""
-        tally = self._others.get(view, {}).get(Space(view)) if view else self.campaigns
-        return tally.size(utf8(advertiser), start, end) if tally else 0
+    def size(self, advertiser: str, start: int, end: int, view: str) -> int:
+        """How many keys the minutes have in all, without looking at any. One that was shelved may count twice."""
+        tally, name = self._others.get(view, {}).get(Space(view)), utf8(advertiser)
+        shelved = (self.shelf.size(*each, name) for each in self.shelf.minutes(start, end) if each[0] == view)
+        return (tally.size(name, start, end) if tally else 0) + sum(min(keys, VIEW_KEYS) for keys in shelved)
 
     def rows(
         self, advertiser: str, start: int, end: int, name: str | None = None, view: str = "", named: bool = True
     ) -> dict[int, dict[Space, Cells]]:
         """Those of the campaigns or of a view, by minute. Minutes without events are left out."""
-        tallies = ({} if view else {CAMPAIGNS: self.campaigns}) | self._others.get(view, {})
         asked = utf8(advertiser), start, end, None if name is None else utf8(name), named
-        found: dict[int, dict[Space, Cells]] = {}
-        for space, tally in tallies.items():
-            for minute, names, counts in tally.cells(*asked):
+        recalled, found = view and self._recall_all(view, *asked[:3]), dict[int, dict[Space, Cells]]()
+        for space, tally in self._of_view(view).items():
+            for minute, names, counts in tally.cells(*asked, space.is_second):
                 found.setdefault(minute, {})[space] = Cells(names, counts, space.code)
+        if recalled:
+            self._make_room(recalled)
         return found
 
-    def table(self, start: int = 0, end: int = END_OF_TIME, dictionaries: bool = False, views: bool = True) -> pa.Table:
+    def render_view(self, view: str, advertiser: str, minute: int, keys: Iterable[str] | None = None) -> bytes:
+        """A window's `rows` as JSON, or just those with these keys. It must not have overflowed."""
+        recalled = self._recall_all(view, name := utf8(advertiser), minute, minute + 1)
+        render, types = partial(self._tally(Space(view)).render, name, minute), self._types.get(view, [])
+        pieces = [render(key, types)[1:-1] for key in ([None] if keys is None else map(utf8, keys))]
+        self._make_room(recalled)
+        return b"[%b]" % b",".join(filter(None, pieces))
+
+    def _recall_all(self, view: str, advertiser: bytes, start: int, end: int) -> int:
+        self._check_whole()
+        return sum(self._recall(*each, advertiser) for each in self.shelf.minutes(start, end) if each[0] == view)
+
+    def _of_view(self, view: str) -> dict[Space, _native.Tally]:
+        """The tally that holds each of its spaces."""
+        tallies, basic = ({} if view else {CAMPAIGNS: self.campaigns}) | self._others.get(view, {}), Space(view)
+        return tallies | {basic.second: tallies[basic]} if basic in tallies and view in self._others else tallies
+
+    def table(
+        self, start: int = 0, end: int = END_OF_TIME, dictionaries: bool = False, views: bool = True, shelf: bool = True
+    ) -> pa.Table:
         """`advertiser`, `campaign`, `minute` (int32) and `COUNT_NAMES` (int64), in order of minute.
 
         If there are rows of other spaces than `CAMPAIGNS`, `advertiser` is binary and begins with each row's prefix.
+        With the shelf, a row may come in several parts.
         """
-        parts = [(space, _export(tally, start, end)) for space, tally in self._each() if views or not space.view]
+        shelved = self._shelved_spaces(start, end) if views and shelf else ()
+        tallies = [(space, tally) for space, tally in self._each() if views or not space.view]
+        parts = [part for each in tallies for part in tables.exported(*each, start, end) if part[0] not in shelved]
+        parts += [(space, columns) for space in shelved for columns in self._by_advertisers(space, start, end)]
         parts = [(space, columns) for space, columns in parts if len(columns[0]) or space == CAMPAIGNS]
-        columns = parts[0][1] if len(parts) == 1 else _joined(parts)
+        columns = parts[0][1] if len(parts) == 1 else tables.joined(parts)
         if not dictionaries and len(parts) == 1:
             columns[:2] = [Text.from_arrow(column).to_arrow() for column in columns[:2]]
         elif not dictionaries:
             columns[:2] = [column.dictionary_decode() for column in columns[:2]]
-        return pa.table(columns, names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+        return pa.table(columns, names=tables.COLUMNS)
+
+    def basic_table(self, start: int, end: int) -> pa.Table:
+        """The part of `table` that is in `CAMPAIGNS`."""
+        return tables.as_table(*next(tables.exported(CAMPAIGNS, self.campaigns, start, end)))
+
+    def tables(self, start: int, end: int) -> Iterator[pa.Table]:
+        """The rest of `table`, in pieces of one space each, whose keys all precede the next one's."""
+        shelved, own = self._shelved_spaces(start, end), dict(self._each())
+        spaces = {*shelved, *own, *(space.second for space in own)}
+        ready: dict[Space, list[object]] = {}
+        for space in sorted(spaces, key=attrgetter("prefix")):
+            if space in own and space not in shelved:
+                ready.update(tables.exported(space, own[space], start, end))
+            if space in shelved:
+                yield from (tables.as_table(space, each) for each in self._by_advertisers(space, start, end))
+            elif space in ready and space != CAMPAIGNS:
+                yield tables.as_table(space, ready.pop(space))
+
+    def _shelved_spaces(self, start: int, end: int) -> set[Space]:
+        """All those of the views that have any on the shelf."""
+        self._settle(start, end)
+        minutes = self.shelf.minutes(start, end)
+        return {space for view, minute in minutes for space in (*self.shelf.spaces(view, minute), *self._of_view(view))}
+
+    def _by_advertisers(self, space: Space, start: int, end: int) -> Iterator[list[object]]:
+        """The rows on the shelf and in the tally, a few advertisers at a time, in the order of their keys."""
+        tally = self._of_view(space.view).get(space) or _native.Tally()
+        minutes = [minute for view, minute in self.shelf.minutes(start, end) if view == space.view]
+        advertisers = {utf8(name) for _, _, names in tally.changed(0, end, None, 0) for name in names}
+        advertisers.update(*(self.shelf.sizes(space.view, minute) for minute in minutes))
+        windows, size = list[tuple[bytes, int, Cells]](), 0
+        for name in sorted(advertisers, key=lambda name: name + b"\xff"):
+            found = [(at, cells) for at in minutes for cells in self.shelf.read(space, at, name)]
+            for minute, names, counts in tally.cells(name, start, end, None, True, space.is_second):
+                found.append((minute, Cells(names, counts, space.code)))
+            windows += [(name, *each) for each in found]
+            if (size := size + sum([len(cells.counts) for _, cells in found])) >= 16 * TABLE_ROWS:
+                yield tables.from_windows(space, windows)
+                windows, size = [], 0
+        if windows:
+            yield tables.from_windows(space, windows)
 
     def digest(self, start: int, end: int) -> int:
         """A checksum of the range's rows, below 2**63, whatever order they arose in. 0 if there are none."""
-        (_, basic), *others = ((space, tally.digest(start, end)) for space, tally in self._each())
-        return (basic + sum(xxh3_64_intdigest(space.prefix, digest) for space, digest in others if digest)) % 2**63
+        self._settle(start, end)
+        others = sum(weight(space) * tally.digest(start, end) for space, tally in self._each()[1:])
+        return (self.campaigns.digest(start, end) + others + self.shelf.digest(start, end)) % 2**63
 
     def forget(self, until: int) -> None:
         for _, tally in self._each():
             tally.forget(until)
+        self.shelf.forget(until)
 
     @property
     def memory_bytes(self) -> int:
-        return sum(tally.memory_bytes() for _, tally in self._each())
+        return sum(tally.memory_bytes() for _, tally in self._each()) + self.shelf.memory_bytes
 
 
 def differing(old: pa.Table, new: pa.Table) -> tuple[str, ...]:
@@ -148,70 +332,19 @@ def differing(old: pa.Table, new: pa.Table) -> tuple[str, ...]:
 
 def _typed_rows(
     fields: NamedFields, epoch: Epoch, kinds: Kinds, where: Mask
-) -> list[tuple[str, Part, Mask, NDArray[np.int64]]]:
-    """Each type and part that gets rows, the records that add to it, and every record's four measures."""
-    rows, types = [], fields.types
+) -> dict[tuple[str, Part], tuple[Mask, NDArray[np.int64]]]:
+    """For each type and part that gets rows: the records that add to it, and every record's four measures."""
+    rows, types = {}, fields.types
     for number, name in enumerate(types.names):
         field = epoch.sums.get(name)
         if (field is None and name in BUILT_IN_TYPES) or not (some := where & (types.numbers == number)).any():
             continue
-        measures, valid = np.zeros((len(where), len(COUNT_NAMES)), INT64), kinds < _INVALID
-        measures[:, 0], measures[:, 1] = valid, ~valid
-        rows.append((name, Part.COUNTED if field is None else Part.SUMMED, some, measures))
-        if field is None:
-            continue
-        records = (some & valid).nonzero()[0]
-        amounts = fields.amounts(field, records)
-        missing, amounts = amounts < 0, np.maximum(amounts, 0)
-        measures[records, 2], measures[records, 3] = amounts & _LIMB, amounts >> LIMB_BITS & _LIMB
-        if (high := amounts >> 2 * LIMB_BITS).any() or missing.any():
+        valid, measures = some & (kinds < _INVALID), np.empty((len(where), len(COUNT_NAMES)), INT64)
+        amounts = np.zeros(len(where), INT64) if field is None else fields.amounts(field, valid)
+        rows[name, Part.COUNTED if field is None else Part.SUMMED] = some, measures
+        if _native.typed_measures(some, valid, amounts, LIMB_BITS, measures):
             rare = np.zeros_like(measures)
-            rare[records, 0], rare[records, 1] = missing, high
-            rows.append((name, Part.RARE, np.logical_or(rare[:, 0], rare[:, 1]), rare))
+            rare[:, 0], amounts = amounts < 0, np.maximum(amounts, 0)
+            rare[:, 1] = amounts >> 2 * LIMB_BITS
+            rows[name, Part.RARE] = np.logical_or(rare[:, 0], rare[:, 1]), rare
     return rows
-
-
-def _export(tally: _native.Tally, start: int, end: int) -> list[Any]:
-    advertisers, campaigns, minutes, counts = tally.export(start, end)
-    names = [
-        pa.DictionaryArray.from_arrays(
-            np.frombuffer(codes, INT32),
-            pa.Array.from_buffers(pa.string(), values, [None, pa.py_buffer(bounds), pa.py_buffer(data)]),
-            safe=False,
-        )
-        for data, bounds, values, codes in (advertisers, campaigns)
-    ]
-    return [*names, np.frombuffer(minutes, INT32), *np.frombuffer(counts, INT64).reshape(len(COUNT_NAMES), -1)]
-
-
-def _joined(parts: list[tuple[Space, list[Any]]]) -> list[Any]:
-    """The columns of several spaces as one table's."""
-    advertisers, campaigns, *numbers = zip(*(columns for _, columns in parts), strict=True)
-    order = np.concatenate(numbers[0]).argsort(kind="stable")
-
-    def coded(pieces: tuple[pa.DictionaryArray, ...], dictionary: pa.Array) -> pa.DictionaryArray:
-        firsts = np.cumsum([0, *(len(each.dictionary) for each in pieces[:-1])], dtype=INT32)
-        codes = np.concatenate([each.indices.to_numpy() + first for each, first in zip(pieces, firsts, strict=True)])
-        return pa.DictionaryArray.from_arrays(codes.take(order), dictionary, safe=False)
-
-    prefixed: list[bytes] = []
-    for (space, _), each in zip(parts, advertisers, strict=True):
-        prefixed += map(space.prefix.__add__, each.dictionary.view(pa.binary()).to_numpy(zero_copy_only=False))
-    return [
-        coded(advertisers, pa.array(prefixed, pa.binary())),
-        coded(campaigns, pa.concat_arrays([each.dictionary for each in campaigns])),
-        *(np.concatenate(column).take(order) for column in numbers),
-    ]
-
-
-def _split_spaces(column: pa.Array) -> tuple[dict[Space, Mask], Text]:
-    """The rows of each space, and the advertisers without their prefixes."""
-    if getattr(column.type, "value_type", column.type) != pa.binary():
-        return {CAMPAIGNS: np.ones(len(column), BOOL)}, Text.from_arrow(column)
-    coded = column if pa.types.is_dictionary(column.type) else column.dictionary_encode()
-    used, codes = np.unique(coded.indices.to_numpy(), return_inverse=True)
-    spaces, names = zip(*map(split_space, coded.dictionary.take(used).to_numpy(zero_copy_only=False)), strict=True)
-    numbers = {space: number for number, space in enumerate(set(spaces))}
-    space_of = np.array([*map(numbers.__getitem__, spaces)]).take(codes)
-    advertiser = Text.from_arrow(pa.array(names, pa.binary())).take(codes.astype(INT32))
-    return {space: space_of == number for space, number in numbers.items()}, advertiser

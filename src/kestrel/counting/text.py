@@ -77,8 +77,11 @@ class Text(NamedTuple):
         return pa.Array.from_buffers(pa.string(), self.records, buffers, absent)
 
 
-def hash_keys(*texts: Text, flag: Mask | None = None) -> Keys:
-    """Hash each record's values together. The result is the same in every process and every release."""
+def hash_keys(*texts: Text, flag: Mask | None = None, salt: bytes = b"") -> Keys:
+    """Hash each record's values together. The result is the same in every process and every release.
+
+    A salt adds each word of the first value's own key, times the salt's word.
+    """
     keys = np.empty((texts[0].records, 2), UINT64)
-    _native.hash_keys(texts, flag, keys)
+    _native.hash_keys(texts, flag, salt, keys)
     return keys

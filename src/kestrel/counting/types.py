@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from kestrel.counting.text import Mask, Text
 from kestrel.settings import Change
 
-IMPRESSION, CLICK = BUILT_IN_TYPES = "impression", "click"
+CLICK = "click"
+BUILT_IN_TYPES = "impression", CLICK
 MOST_ADDED_TYPES = 14
 TYPE_BYTES = 32
 TYPE_NAME = re.compile(rf"[a-z][a-z0-9_]{{0,{TYPE_BYTES - 1}}}")

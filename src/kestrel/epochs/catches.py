@@ -12,7 +12,7 @@ from kestrel.archive.tally import read_originals
 from kestrel.counting.caught import Caught, added
 from kestrel.counting.definition import pieces_of
 from kestrel.counting.epoch import LISTS, Epoch, Schedule
-from kestrel.counting.explaining import CLICK_CAP, OWN_RULE, Catcher
+from kestrel.counting.explaining import CLICK_CAP, OWN_RULE, Catcher, caught_in
 from kestrel.counting.rules import CUSTOM
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.settings import END_OF_TIME, Settings
@@ -22,6 +22,8 @@ from kestrel.timeline.files import FileRef
 
 CURRENT_MINUTES = 5
 """Current traffic is that of the present minute, and of this many before it."""
+ALL = ""
+"""In `Catches.current`, a rule that stands for all current traffic. It gives that of added types."""
 
 
 class Trial(Struct, frozen=True):
@@ -62,22 +64,21 @@ def try_rules(store: FileStore, trial: Trial) -> Catches:
     if epoch.needs_screening():
         exempt = screen_range(store, trial.settings, trial.files, epoch, 0, END_OF_LOG, trial.start, END_OF_TIME)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
-    traffic, current = _catch(store, trial, [(0, epoch)])
-    _, in_force = _catch(store, trial, trial.schedule)
+    current, in_force = _catch(store, trial, [(0, epoch)]), _catch(store, trial, trial.schedule)
     changed = changed_rules(trial.schedule, trial.epoch, trial.replay_from)
-    return Catches(changed, trial.start, traffic, in_force, current)
+    return Catches(changed, trial.start, current.get(ALL, (0, 0)), in_force, current)
 
 
-def _catch(store: FileStore, trial: Trial, schedule: Schedule) -> tuple[tuple[int, int], Caught]:
+def _catch(store: FileStore, trial: Trial, schedule: Schedule) -> Caught:
     selection, catcher = Selection(Minutes(trial.start, END_OF_TIME)), Catcher()
-    parts, traffic = selection.parts(store, trial.files), [0, 0]
+    parts, traffic = selection.parts(store, trial.files), Caught()
     afresh = is_unjudged(parts, schedule)
     verdicts = find_duplicates(store, trial.settings, trial.files, selection, schedule) if afresh else None
     for part in parts:
         events, original = read_originals(selection, part, verdicts)
         catcher.classify(events, schedule, original)
-        traffic[part.group.clicks] += int(events.built_in(original).sum())
-    return (traffic[0], traffic[1]), catcher.caught
+        traffic = added(traffic, caught_in(ALL, events, original))
+    return catcher.caught | traffic
 
 
 def changed_rules(schedule: Schedule, epoch: Epoch, replay_from: int | None) -> frozenset[str]:

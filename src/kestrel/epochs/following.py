@@ -7,11 +7,8 @@ from __future__ import annotations
 
 import asyncio
 
-import pyarrow as pa
-
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
-from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.tallies import differing
 from kestrel.epochs import orders, retention, staging
@@ -66,9 +63,9 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
         return False
     changed: tuple[str, ...] = ()
     if (own := orders.known(node.view, number)) and own.notice:
-        counters = state.fold.counter, state.recount.counter, state.striped.pending
+        counters = state.fold.counter, state.recount.counter
         tables = [each.tallies.table(timeline.closed_until, views=False) for each in counters]
-        changed = await asyncio.to_thread(_changed, *tables)
+        changed = await asyncio.to_thread(differing, *tables)
     return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 
@@ -98,14 +95,6 @@ async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
     job = timeline.settings, files, epoch, 0, timeline.archived, start, END_OF_TIME
     exempt = await node.workers.run("recount", screen_range, *job)
     return await partition.propose(Screened(epoch.number, exempt, since))
-
-
-def _changed(old: pa.Table, own: pa.Table, striped: pa.Table) -> tuple[str, ...]:
-    """The advertisers whose counts differ from the sum of the home's and the stripes' new ones."""
-    new = Counter()
-    new.load(own)
-    new.load(striped)
-    return differing(old, new.table())
 
 
 class ReplayFollower:

@@ -6,6 +6,9 @@ from functools import partial
 
 from msgspec import Struct
 
+from kestrel.billing.usage import Usage
+from kestrel.counting.figures import tallies_of
+from kestrel.counting.spaces import CAMPAIGNS, Part, Space
 from kestrel.epochs import orders
 from kestrel.epochs.describing import all_orders
 from kestrel.epochs.host import Host
@@ -73,12 +76,14 @@ async def _changed(node: Host, request: AskChanged) -> Changed:
 
 def describe(restatement: Restatement, advertiser: str, campaign: str | None) -> dict[str, object]:
     span = {"from": format_minute(restatement.start), "to": format_minute(restatement.end)}
-    described = span | _before_and_after(restatement.counts[advertiser])
+    types = restatement.types.get(advertiser, {})
+    described = span | _before_and_after(restatement.counts[advertiser], types.get("", {}))
     if campaign is None:
         return described
     listed = restatement.campaigns.get(advertiser)
     if listed and campaign in listed:
-        return described | {"campaign": {"changed": True, **_before_and_after(listed[campaign])}}
+        figures = _before_and_after(listed[campaign], types.get(campaign, {}))
+        return described | {"campaign": {"changed": True, **figures}}
     return described | {
         "campaign": {"changed": None if listed is None or advertiser in restatement.abridged else False}
     }
@@ -95,8 +100,15 @@ def _changed_campaigns(restatement: Restatement, advertiser: str) -> dict[str, o
     return {"campaigns": changed | {"minutes": minutes, "rough": restatement.rough}}
 
 
-def _before_and_after(counts: tuple[int, ...]) -> dict[str, object]:
-    return {
-        "before": {"impressions": counts[0], "clicks": counts[1]},
-        "after": {"impressions": counts[2], "clicks": counts[3]},
-    }
+def _before_and_after(counts: tuple[int, ...], types: dict[str, tuple[int, ...]]) -> dict[str, object]:
+    def billable(side: int) -> dict[str, object]:
+        impressions, clicks = counts[2 * side : 2 * side + 2]
+        rows = {CAMPAIGNS: {"": (impressions, clicks, 0, 0)}}
+        for name, measures in types.items():
+            kind, part = name.split("/")
+            first, second, third, fourth = measures[4 * side : 4 * side + 4]
+            rows[Space("", kind, Part(part))] = {"": (first, second, third, fourth)}
+        usage = Usage.of(tallies_of(rows)[""])
+        return {"impressions": impressions, "clicks": clicks} | ({"types": usage.types} if usage.types else {})
+
+    return {"before": billable(0), "after": billable(1)}

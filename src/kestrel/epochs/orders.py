@@ -132,7 +132,9 @@ def cancelled(order: Order) -> Order:
 
 
 def expired(order: Order) -> Order:
-    return Order(Epoch(order.epoch.number), cancelled=True, format=4, based_on=order.based_on, expired=True)
+    """Its notice stays, since counts and adjustments can outlast the raw records."""
+    number, notice = order.epoch.number, order.notice
+    return Order(Epoch(number), cancelled=True, format=4, based_on=order.based_on, expired=True, notice=notice)
 
 
 def with_open_from(order: Order, minutes: Sequence[int]) -> Order:

@@ -16,11 +16,11 @@ from kestrel.billing.books import View
 from kestrel.billing.estimates import Change, Unfinished, price_preview, price_unfinished
 from kestrel.billing.money import add_up
 from kestrel.billing.usage import NOTHING
-from kestrel.counting.caught import Caught
+from kestrel.counting.caught import Caught, by_type
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.explaining import OWN_RULE
 from kestrel.counting.schedule import between
-from kestrel.epochs.catches import CURRENT_MINUTES, Catches, Trial, try_rules
+from kestrel.epochs.catches import ALL, CURRENT_MINUTES, Catches, Trial, try_rules
 from kestrel.epochs.describing import find_order
 from kestrel.epochs.host import Host
 from kestrel.epochs.staging import staged_view
@@ -90,20 +90,23 @@ def _describe_changes(changes: list[Change]) -> dict[str, object]:
 
 
 def _describe_catches(catches: Catches, has_history: bool) -> dict[str, object]:
-    def figures(counts: tuple[int, int] | None) -> dict[str, int]:
-        return dict(zip(("impressions", "clicks"), counts or (0, 0), strict=True))
+    def figures(caught: Caught, rule: str) -> dict[str, object]:
+        impressions, clicks = caught.get(rule, (0, 0))
+        types = {name: {"count": events} for name, events in by_type(caught, rule).items()}
+        return {"impressions": impressions, "clicks": clicks, **({"types": types} if types else {})}
 
     rules = [
         {
             "rule": rule,
-            "history": figures(catches.history.get(rule)) if has_history else None,
-            "current": figures(catches.current.get(rule)),
-            "in_force": figures(catches.in_force.get(rule)),
+            "history": figures(catches.history, rule) if has_history else None,
+            "current": figures(catches.current, rule),
+            "in_force": figures(catches.in_force, rule),
         }
         for rule in sorted(catches.changed)
-        if rule != OWN_RULE or rule in catches.history | catches.current | catches.in_force
+        if rule != OWN_RULE or any(figures(catches.history | catches.current | catches.in_force, rule).values())
     ]
-    return {"rules": rules, "current": {"from": format_minute(catches.start), **figures(catches.traffic)}}
+    traffic = figures(catches.current | {ALL: catches.traffic}, ALL)
+    return {"rules": rules, "current": {"from": format_minute(catches.start), **traffic}}
 
 
 async def _of_partition(node: Host, request: AskPreview) -> Preview:

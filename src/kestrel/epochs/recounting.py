@@ -31,6 +31,8 @@ from kestrel.troubles import RETRY_S
 
 SLICE_KEYS = 32_768
 ENTRIES_AT_ONCE = 8
+BREAK_S = 0.003
+"""After each slice. An event needs several turns of the loop, and would otherwise wait for a slice in each."""
 JOB_RECORDS = 8_000_000
 """Bounds a job's result, which the node's loop has to take in."""
 
@@ -84,8 +86,8 @@ async def _recount(node: Host, partition: Partition, number: int) -> None:
         if next(turns) % ENTRIES_AT_ONCE == 0:
             await asyncio.sleep(0)
     recounting.backlog = None
-    for _ in counter.settle():
-        await asyncio.sleep(0)
+    for _ in itertools.chain(state.add_stripes(recounting), counter.settle()):
+        await asyncio.sleep(BREAK_S)
     state.recounted(number)
 
 
@@ -116,4 +118,4 @@ def _slices(timeline: Timeline, start: int, end: int) -> list[tuple[int, int]]:
 
 async def _add(counter: Counter, subtotal: Subtotal) -> None:
     for _ in subtotal.add_to(counter):
-        await asyncio.sleep(0)
+        await asyncio.sleep(BREAK_S)

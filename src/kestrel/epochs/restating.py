@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs.changed_minutes import with_minutes
+from kestrel.epochs.changed_types import with_types
 from kestrel.slowpath.replay import compare
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range
@@ -25,7 +26,8 @@ _Row = tuple[str, str, tuple[int, ...]]
 
 
 def only_changed(restatement: Restatement) -> Restatement:
-    return replace(restatement, counts={name: restatement.counts[name] for name in restatement.campaigns})
+    counts = {name: restatement.counts[name] for name in restatement.campaigns}
+    return replace(restatement, counts=counts, types={k: own for k, own in restatement.types.items() if k in counts})
 
 
 def restate_with_later(
@@ -46,6 +48,7 @@ def restate_with_later(
             else:  # Its earlier counts were not kept.
                 abridged.add(name)
     restated = replace(first, counts=counts, campaigns=campaigns, abridged=tuple(sorted(abridged)))
+    restated = with_types(store, restated, blocks, schedule, number, *scope)
     return only_changed(with_minutes(store, restated, blocks, schedule, number, *scope))
 
 
@@ -79,6 +82,7 @@ def compare_totals(
         campaigns[advertiser][campaign] = counts
     abridged = tuple(name for name, listed in campaigns.items() if len(listed) < len(changed[name]))
     restated = Restatement(start, min(end, replay_end(schedule, number)), totals, campaigns, abridged)
+    restated = with_types(store, restated, blocks, schedule, number, start, end, frozen)
     return with_minutes(store, restated, blocks, schedule, number, start, end, frozen)
 
 

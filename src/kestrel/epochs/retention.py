@@ -17,7 +17,7 @@ HOLD_WARNING_MINUTES = 60
 def is_falling_behind(timeline: Timeline, replay: Replay) -> bool:
     """Whether minutes will soon expire whose late events it may not have counted. It could not keep those minutes."""
     soon = max(timeline.expirable() - longest_hold(timeline.settings) // 2, cut_floor(timeline))
-    return bool(timeline.books) and max(replay.start, replay.final_until) < soon
+    return timeline.counts_outlast and max(replay.start, replay.final_until) < soon
 
 
 def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
@@ -28,7 +28,7 @@ def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
 def first_awaited(view: ClusterView, partition: Partition) -> int:
     """The first minute that must not expire for now."""
     timeline = partition.timeline
-    owed = first_owed(view, partition, timeline.expirable())[0] if timeline.books else END_OF_TIME
+    owed = first_owed(view, partition, timeline.expirable())[0] if timeline.counts_outlast else END_OF_TIME
     return min(awaited_by_cut(view, partition)[0], max(owed, timeline.expirable() - longest_hold(timeline.settings)))
 
 
@@ -36,7 +36,8 @@ def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
     """The first minute that a cut must leave for now, and the epoch that has yet to recount it."""
     timeline = partition.timeline
     cut, replay, waits = cut_floor(timeline), timeline.replay, [(END_OF_TIME, 0)]
-    if not timeline.books or cut <= timeline.floor or timeline.expirable() - cut >= longest_hold(timeline.settings):
+    is_overdue = timeline.expirable() - cut >= longest_hold(timeline.settings)
+    if not timeline.counts_outlast or cut <= timeline.floor or is_overdue:
         return waits[0]
     waits.append(first_owed(view, partition, cut))
     for due in orders.after(view, timeline.last_replay):

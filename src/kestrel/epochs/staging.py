@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from kestrel.counting.definition import supports_all
 from kestrel.counting.epoch import Epoch, Schedule
-from kestrel.epochs import orders
+from kestrel.epochs import orders, shares
 from kestrel.epochs.dispatch import Dispatcher
 from kestrel.epochs.host import Host
 from kestrel.epochs.retention import is_paused
@@ -37,6 +37,8 @@ if TYPE_CHECKING:
 
 MOST_TASKS = 64
 """At once, for one partition, of those that run where their files lie."""
+FIRST_TASKS = 1024
+"""They are planned and run before the others, since planning a busy partition's 100,000 takes most of a minute."""
 PLANNED_AT_ONCE = 8
 TASK_TIMEOUT_S = 60.0
 PUBLISH_EVERY_S = 0.2
@@ -77,6 +79,7 @@ def install(node: Host) -> None:
         with turns.using(task.turn):
             return await run_task(node, task)
 
+    shares.install(node)
     node.network.handle(Task, in_turn)
     node.network.handle(AskTurn, turns.grant, stoppable=True)
     node.network.listen(Unused, lambda _, unused: turns.give_back(unused.turn))
@@ -93,7 +96,10 @@ async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
     screening = screen_range, task.settings, task.files, epoch, *scope
     exempt = await node.workers.run(lane, *screening) if epoch.needs_screening() else ()
     epoch = replace(epoch, exempt=epoch.exempt + exempt)
-    job = count_range, task.partition, task.settings, task.files, epoch, *scope, task.explain
+    counted = await shares.count_at_holders(
+        node, task.settings, task.files, epoch, scope, task.explain, is_awaited=lane != "replay"
+    )
+    job = count_range, task.partition, task.settings, task.files, epoch, *scope, task.explain, counted
     blocks, events, caught = await node.workers.run(lane, *job)
     if task.draft:
         files = tuple(replace(each, first=task.after + 1, last=task.through, holders=(node.name,)) for each in blocks)
@@ -122,11 +128,11 @@ async def staged_view(
         while timeline.deferred:
             await await_deferred(partition)
         end, through, schedule = timeline.exact_until, timeline.archived, list(timeline.schedule)
-        served = [block for block in timeline.select("block", replay.start, end) if block.epoch != number]
+        served = [block for block in timeline.campaign_blocks(replay.start, end) if block.epoch != number]
         async with in_use(node, served):
             while replay.gaps() and replay.counted < through:
                 await _run_round(node, partition, replay, through, despite_pause)
-        staged = [block for block in timeline.select("block", replay.start, end) if block.epoch == number]
+        staged = [block for block in timeline.campaign_blocks(replay.start, end) if block.epoch == number]
         return served + staged, schedule, number, replay.start, end, timeline.frozen()
 
 
@@ -223,15 +229,25 @@ class _Round:
             return
         extents = await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
         if holding_steps:
-            for minutes in list(each_task(extents, self.replay.gaps(), self.after, self.through)):
+            for minutes in list(
+                each_task(extents, self.replay.gaps(), self.after, self.through, [(0, self.replay.epoch)])
+            ):
                 await self._publish(await run_task(self.node, self._task(*minutes), "step"))
             return
+        most = FIRST_TASKS
+        while await self._run_tasks(extents, most):
+            most *= 8
+
+    async def _run_tasks(self, extents: Extents, most: int) -> bool:
+        """Plans and runs the next tasks. Returns whether the round is to go on."""
         dispatcher = Dispatcher(self.node, self.partition.number, self._attempt, self._publish)
-        places = await summaries(timeline.table, _places, "archive")
+        places = await summaries(self.partition.timeline.table, _places, "archive")
         if any(self.after < last_in_bucket for _, last_in_bucket in places):
             await dispatcher.look_around()
-        ranges, anywhere = await self._plan(extents, len(dispatcher.executors))
-        width = min(MOST_TASKS, max(1, len(set().union(*(holders for holders, _ in places)))))
+        ranges, anywhere = await self._plan(extents, len(dispatcher.executors), most)
+        rounds, is_cut = self.replay.rounds, len(ranges) + len(anywhere) == most
+        holders, stripes = len(set().union(*(holders for holders, _ in places))), self.partition.timeline.spread.stripes
+        width = min(MOST_TASKS, max(1, holders // max(1, len(stripes))))  # A task uses one for each.
         finished: list[Staged] = []
         workers = [asyncio.create_task(self._work(ranges, finished)) for _ in range(width)]
         if anywhere:
@@ -248,12 +264,14 @@ class _Round:
             for worker in workers:
                 worker.cancel()
             await asyncio.gather(together, *workers, return_exceptions=True)
+        return is_cut and self._is_ordered() and self.replay.rounds == rounds
 
-    async def _plan(self, extents: Extents, nodes: int) -> tuple[list[Range], list[Range]]:
+    async def _plan(self, extents: Extents, nodes: int, most: int) -> tuple[list[Range], list[Range]]:
         """The tasks for the holders of their files, the last one first, and those for any node."""
         held: list[Range] = []
         anywhere: list[Range] = []
-        for number, minutes in enumerate(each_task(extents, self.replay.gaps(), self.after, self.through, nodes), 1):
+        tasks = each_task(extents, self.replay.gaps(), self.after, self.through, [(0, self.replay.epoch)], nodes)
+        for number, minutes in enumerate(itertools.islice(tasks, most), 1):
             read = [file for file in self.partition.timeline.select("archive", *minutes) if self.after < file.last]
             (anywhere if in_bucket(read) else held).append(minutes)
             if number % PLANNED_AT_ONCE == 0:

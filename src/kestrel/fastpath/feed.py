@@ -93,4 +93,4 @@ class ChangeFeed:
 def _labels(timeline: Timeline) -> tuple[int, ...]:
     """One of these moves whenever a record of another kind changes an answer."""
     first, epoch = timeline.schedule[-1]
-    return timeline.switched, timeline.floor, timeline.restored, first, epoch.number
+    return timeline.switched, timeline.counts_floor, timeline.restored, first, epoch.number

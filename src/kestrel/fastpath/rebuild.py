@@ -1,7 +1,9 @@
 """Builds a fast path from runs, the archive and the log's tail, without holding up the node's other partitions."""
 
+import contextlib
+import sys
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from kestrel.archive.refold import restore_fold
@@ -17,6 +19,20 @@ HURRIED_SLICES = 16
 """An awaited fold takes this many at once, and waits for the disk on the loop, since a busy loop has few turns."""
 LEISURE = 2
 """A thread that nobody waits for rests this many times as long as it works. It shares the loop's interpreter lock."""
+SHORT_TURN_S = 0.0002
+
+_usual_turns: list[float] = []
+
+
+@contextlib.contextmanager
+def short_turns() -> Iterator[None]:
+    """A rebuild gives up the interpreter lock thousands of times, and a busy loop would keep it for 5 ms each time."""
+    _usual_turns.append(sys.getswitchinterval())
+    sys.setswitchinterval(SHORT_TURN_S)
+    try:
+        yield
+    finally:
+        sys.setswitchinterval(_usual_turns.pop())
 
 
 class Rebuild:
@@ -63,12 +79,15 @@ class Rebuild:
     ) -> None:
         """Folds the entries that the state has applied since the archive's end, and then attaches the fold.
 
-        `rest` is given the number of events in each slice, and must let other tasks run.
+        `rest` must let other tasks run. It is given each slice's number of events, or 0 if there is no time to lose.
         """
-        state, position = self._state, self._position
+        state, position, since = self._state, self._position, self._state.timeline.spread.current.since
+        for rows in state.striped.current.copy_to(fold.counter):
+            await rest(rows)
+        slices = 1
         while position < state.position:
-            events, hurried = 0, is_awaited()
-            entries = log.read(position + 1, SLICE_BYTES * (HURRIED_SLICES if hurried else 1))
+            events, hurried, goal = 0, is_awaited(), state.position
+            entries = log.read(position + 1, SLICE_BYTES * (HURRIED_SLICES if hurried else slices))
             for group in state.groups([entry for entry in entries if entry.last <= state.position]):
                 if (lookup := state.awaits_disk(fold, *group)) and hurried:
                     read_runs_now(lookup)
@@ -81,8 +100,12 @@ class Rebuild:
                     events += sum(entry.count for entry in group)
                 position = group[-1].last
             if position < state.position:
-                await rest(events)
+                await rest(events if slices == 1 else 0)
+            # A busy loop gives it few turns. With a fixed slice and a rest in each, it would never reach the log's end.
+            is_too_slow = 2 * (state.position - goal) > events
+            slices = min(2 * slices, HURRIED_SLICES) if is_too_slow else max(1, slices - 1)
         fold.ids.settings = state.timeline.settings
         fold.forget(state.timeline.exact_until)
-        if state.timeline.refolded == self._refolded and not state.needs_trial:
+        is_current = (state.timeline.refolded, state.timeline.spread.current.since) == (self._refolded, since)
+        if is_current and not state.needs_trial:
             state.fold = fold

@@ -5,6 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel import levels
+from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.counting.batches import unpacked_size
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter, supports_all
@@ -19,7 +21,7 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds, own_ranges
-from kestrel.counting.ids import Lookup
+from kestrel.counting.ids import Ids, Lookup
 from kestrel.counting.opening import StillOpening
 from kestrel.counting.schedule import between
 from kestrel.errors import Unavailable
@@ -34,6 +36,7 @@ from kestrel.timeline.records import (
     Exempt,
     Exported,
     Gathered,
+    Opened,
     Placed,
     Record,
     Restore,
@@ -47,6 +50,9 @@ log = logging.getLogger(__name__)
 
 STEP_BYTES = 96 << 20
 """The most log that one step of the slow path takes on."""
+SPREAD_STEP_BYTES = 3 * STEP_BYTES
+"""The same for each log of a spread partition that has fallen behind. Its steps wait for their slowest part and for two
+rounds of copies, so it catches up only by taking fewer."""
 STEP_EVERY_MS = 30_000
 OVERDUE_CLOSING_MS = 75_000
 """An idle partition leaves its step to the next closing, unless log time stands still for this long."""
@@ -101,6 +107,8 @@ class Recount:
     """Only if the epoch has an identity of its own."""
     backlog: deque[tuple[Entry, NDArray[np.uint8]]] | None = None
     """Entries, with their flags, that wait until `own_ids` has all earlier records."""
+    has_stripes: bool = False
+    """Whether `counter` has been made a follower of the stripes' sum."""
     ready: bool = False
 
     def add(self, columns: Columns, flags: NDArray[np.uint8], closed_until: int, schedule: Schedule) -> None:
@@ -118,13 +126,15 @@ def _positions(entries: Sequence[Entry]) -> tuple[int, int]:
 
 
 def _columns(entries: Sequence[Entry]) -> Columns:
-    rows = entries[0].payload if len(entries) == 1 else b"".join([entry.payload for entry in entries])
-    return Columns.from_rows(rows, entries[0].position)
+    return Columns.from_rows([entry.payload for entry in entries], entries[0].position)
 
 
 class State:
-    def __init__(self, settings: Settings, snapshot: Snapshot | None, first_level: int = levels.NEWEST) -> None:
-        self.timeline = Timeline.restore(snapshot) if snapshot else Timeline(settings, level=first_level)
+    def __init__(
+        self, settings: Settings, snapshot: Snapshot | Timeline | None, first_level: int = levels.NEWEST
+    ) -> None:
+        restored = Timeline.restore(snapshot) if isinstance(snapshot, Snapshot) else snapshot
+        self.timeline = restored or Timeline(settings, level=first_level)
         self._fold: Fold | None = None
         self.striped = StripedCounts(self.timeline)
         self.feed = ChangeFeed(self.timeline)
@@ -134,6 +144,10 @@ class State:
         """From this minute on, the fold's counts lack an `Enforce` that came before its recount was ready."""
         self._verdicts: list[tuple[int, NDArray[np.uint8]]] = []
         """(position, flags) for each unarchived entry of events, so that a recount needs no ids."""
+        self._inherited_through: int | None = None
+        """The fold has the stripes' ids up to this position."""
+        self.keys = NOTHING
+        """The ids that this log has inherited, until its first step."""
         self.hurry_until = 0
         """The events up to this position are to be archived at once."""
         self.differences = 0
@@ -166,10 +180,22 @@ class State:
 
     @fold.setter
     def fold(self, fold: Fold | None) -> None:
-        """A new fold has counted only this log's own events."""
-        self._fold, self.recount, self._own_ids = fold, None, None
-        if fold and self.timeline.has_striped_windows:
-            fold.counter.load(self.striped.current.table(dictionaries=True))
+        """A new fold must have the stripes' counts so far."""
+        if self._fold:
+            self.striped.drop_follower(self._fold.counter)
+        self._fold, self.recount, self._own_ids, self._inherited_through = fold, None, None, None
+        if fold:
+            self.striped.current.followers.add(fold.counter)
+
+    def inherit(self, ids: Ids, through: int) -> None:
+        """With the ids of all that its stripes have saved, a home's fold outlasts the `Opened` that ends them."""
+        if self._fold:
+            self._fold.ids.absorb(ids)
+            self._inherited_through = through
+
+    def take_keys(self) -> Loaded:
+        keys, self.keys = self.keys, NOTHING
+        return keys
 
     @property
     def folding(self) -> Fold | None:
@@ -193,6 +219,25 @@ class State:
     @property
     def unarchived_bytes(self) -> int:
         return self._marks[-1].bytes - self._marks[0].bytes
+
+    @property
+    def backlog_bytes(self) -> int:
+        """The most of those that lie in one era, and so in one log."""
+        ends = (self.mark_at(era.until) for era in self.timeline.spread.retiring)
+        return max(end.bytes - start.bytes for start, end in pairwise([self._marks[0], *ends, self._marks[-1]]))
+
+    @property
+    def total_bytes(self) -> int:
+        """Of all events since this state was made. Only differences mean anything."""
+        return self._marks[-1].bytes
+
+    @property
+    def step_bytes(self) -> int:
+        return SPREAD_STEP_BYTES if self.timeline.spread.stripes or self.timeline.spread.resize else STEP_BYTES
+
+    @property
+    def is_hurried(self) -> bool:
+        return self.timeline.archived < self.hurry_until <= self.position and self.unarchived_events > 0
 
     @property
     def unarchived_events(self) -> int:
@@ -236,6 +281,19 @@ class State:
 
     def mark_at(self, position: int) -> Mark:
         return self._marks[max(0, bisect_right(self._marks, position, key=lambda mark: mark.position) - 1)]
+
+    def stretch_end(self, after: int, limit: int, most_bytes: int) -> Mark:
+        """The last entry up to `limit` that fits, or else the first one with events."""
+        marks, start = self._marks, self.mark_at(after)
+        index = bisect_right(marks, start.bytes + most_bytes, key=lambda mark: mark.bytes) - 1
+        if marks[index].bytes == start.bytes and index + 1 < len(marks):
+            index += 1
+        return min(marks[index], self.mark_at(limit))
+
+    def last_events_by(self, position: int) -> int:
+        """Where the last unarchived entry of events up to the position ends, or else the archive."""
+        marks = self._marks
+        return marks[bisect_left(marks, self.mark_at(position).events, key=lambda mark: mark.events)].position
 
     def snapshot(self) -> Snapshot:
         return replace(self.timeline, files=self.timeline.table, striped_counts=self.striped.export()).snapshot()
@@ -302,7 +360,9 @@ class State:
         record = timeline.apply(entry)
         if record:
             self.feed.observe(record, timeline, self.fold)
-            self.striped.observe(record, *([self._fold.counter] if self._fold else []))
+            self.striped.observe(record)
+            if self.recount and self.recount.has_stripes and not self.striped.is_followed_by(self.recount.counter):
+                self.recount = None
         if timeline.spread.current.since == timeline.position:
             self.fold = None
         if isinstance(record, Cutover):
@@ -323,7 +383,8 @@ class State:
                 self._outdated_from = self.recount_start()
                 self._take_recount()
             self._review_epochs()
-            if not self.able or timeline.refolded == timeline.position or self.needs_trial:
+            is_heir = isinstance(record, Opened) and self._inherited_through == timeline.archived
+            if not self.able or (timeline.refolded == timeline.position and not is_heir) or self.needs_trial:
                 self.fold = None
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None
@@ -389,6 +450,11 @@ class State:
         shifts: NDArray[np.int64] = (np.array(firsts) - starts).take(starts.searchsorted(flagged, "right") - 1)
         return flagged + shifts
 
+    def add_stripes(self, recount: Recount) -> Iterator[int]:
+        """Gives it the stripes' counts under its epoch, a slice for each item."""
+        recount.has_stripes, is_in_force = True, recount.epoch == self.timeline.in_force.number
+        return (self.striped.current if is_in_force else self.striped.pending).copy_to(recount.counter)
+
     def recounted(self, epoch: int) -> None:
         if self.recount and self.recount.epoch == epoch:
             self.recount.ready = True
@@ -397,8 +463,9 @@ class State:
     def _take_recount(self) -> None:
         recount = self.recount
         if self._fold and recount and recount.ready and recount.epoch == self.timeline.in_force.number:
-            recount.counter.load(self.striped.current.table(start := self.recount_start(), dictionaries=True))
-            self._fold.counter.take_over(recount.counter, start)
+            self._fold.counter.take_over(recount.counter, self.recount_start())
+            self.striped.drop_follower(recount.counter)
+            self.striped.current.followers.add(self._fold.counter)
             self._own_ids = recount.own_ids
             self.recount = self._outdated_from = None
 
@@ -423,8 +490,10 @@ class State:
             return None
         for entry, part in zip(entries, parts, strict=True):
             self._note_late(entry, int(np.count_nonzero(pending[part] & LATE)))
-        uncounted = self._late or any(each.held and not each.frozen for each in timeline.absent.values())
-        return pending.astype(np.bool_) if uncounted else None
+        return pending.astype(np.bool_) if self._may_owe_late_counts() else None
+
+    def _may_owe_late_counts(self) -> bool:
+        return bool(self._late) or any(each.held and not each.frozen for each in self.timeline.absent.values())
 
     def _tally(self, fold: Fold, columns: Columns, verdicts: NDArray[np.uint8], closed_until: int) -> NDArray[np.uint8]:
         """Returns the verdicts under the epochs' own identities."""
@@ -456,20 +525,22 @@ class State:
         timeline, marks = self.timeline, self._marks
         if len(marks) == 1:
             return None
-        through = marks[max(1, bisect_right(marks, marks[0].bytes + STEP_BYTES, key=lambda mark: mark.bytes) - 1)]
+        most = self.step_bytes
+        through = marks[max(1, bisect_right(marks, marks[0].bytes + most, key=lambda mark: mark.bytes) - 1)]
+        through = min(through, self.mark_at(timeline.spread.archiving.until))
         if timeline.closings and timeline.closings[0].through <= through.position:
             closing = timeline.closings[0]
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
-        due = max(through.time - marks[0].time, waited_ms) >= self._step_interval()
-        if due or timeline.deferred or through != marks[-1] or timeline.archived < timeline.configured:
+        due = max(through.time - marks[0].time, waited_ms) >= self._step_interval() or timeline.spread.retiring
+        if due or timeline.deferred or self.unarchived_bytes > STEP_BYTES or timeline.archived < timeline.configured:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
 
     def _step_interval(self) -> int:
         if not self.unarchived_events:  # Clock ticks alone would keep every file of the node's log.
             return OVERDUE_CLOSING_MS if self._closes_within(MINUTE_MS) else STEP_EVERY_MS
-        if self.timeline.archived < self.hurry_until <= self.position:
+        if self.is_hurried:
             return 0
         if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_bytes >= CLEARED_BYTES:
             return 0

@@ -1,43 +1,155 @@
 """What the stripes have added to a home's open windows. Every replica of the home keeps it, also in its checkpoint.
 
-So a home builds its fold without asking a stripe, and without reading their archives.
+So a home builds its fold without asking a stripe, and without reading their archives. The sums may have millions of
+rows, so no call handles more than a piece of them.
 """
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Sequence
+from weakref import WeakSet
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
+from kestrel.limits import MIB
 from kestrel.timeline.records import Cutover, Enforce, Gathered, Record, Recounted
 from kestrel.timeline.timeline import Timeline
+
+RECENT_BYTES = 8 * MIB
+"""About 75,000 rows, which are packed in 25 ms."""
+SLICE_ROWS = 16_384
+UNMERGED_BYTES = 8 * MIB
+"""Pieces repeat each other's rows. They are merged once their size has doubled, and grown by this much more."""
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """Packed rows, of which only those in the minutes [start, end) count."""
+
+    start: int
+    end: int
+    packed: bytes
+
+    @classmethod
+    def of(cls, table: pa.Table) -> Piece:
+        minutes = pc.min_max(table["minute"]).as_py()
+        return cls(minutes["min"], minutes["max"] + 1, packing.pack(table))
+
+    def rows(self) -> pa.Table:
+        table = packing.unpack(self.packed)
+        minute = table["minute"].to_numpy()
+        wanted = (minute >= self.start) & (minute < self.end)
+        return table if wanted.all() else table.filter(wanted)
+
+
+class Sum:
+    """Packed pieces that never change, and a small counter of the latest rows."""
+
+    def __init__(self, pieces: Iterable[Piece] = ()) -> None:
+        self.pieces = [piece for piece in pieces if piece.start < piece.end]
+        self.followers: WeakSet[Counter] = WeakSet()
+        """They get all further rows too."""
+        self._recent = Counter()
+        self._merged_bytes = self._bytes()
+
+    @property
+    def needs_merging(self) -> bool:
+        return self._bytes() > 2 * self._merged_bytes + UNMERGED_BYTES
+
+    def add(self, exported: bytes) -> None:
+        packing.load(exported, self._recent, *self.followers)
+        if self._recent.memory_bytes > RECENT_BYTES:
+            self.pieces, self._recent = self.whole(), Counter()
+
+    def whole(self) -> list[Piece]:
+        recent = self._recent.table(dictionaries=True)
+        return [*self.pieces, Piece.of(recent)] if len(recent) else list(self.pieces)
+
+    def copy_to(self, counter: Counter) -> Iterator[int]:
+        """Makes it a follower, and gives it the rows so far: a slice for each item, which is their number."""
+        self.followers.add(counter)
+        return _load(self.whole(), counter)
+
+    def forget(self, until: int) -> None:
+        self._recent.forget(until)
+        self.pieces = [piece for piece in self.pieces if piece.end > until]
+        self._merged_bytes = min(self._merged_bytes, self._bytes())
+
+    def take_merged(self, old: Sequence[Piece], merged: Sequence[Piece]) -> None:
+        replaced = set(map(id, old))
+        self.pieces = [*merged, *(piece for piece in self.pieces if id(piece) not in replaced)]
+        self._merged_bytes = sum(len(piece.packed) for piece in merged)
+
+    def followed_by(self, later: Sum, minute: int) -> Sum:
+        """This one's minutes before that minute, and the other's from there on, with the other's followers."""
+        earlier = (replace(piece, end=min(piece.end, minute)) for piece in self.whole())
+        joined = Sum([*earlier, *(replace(piece, start=max(piece.start, minute)) for piece in later.whole())])
+        joined.followers = later.followers
+        return joined
+
+    def _bytes(self) -> int:
+        return sum(len(piece.packed) for piece in self.pieces)
+
+
+def merge(_: object, pieces: Sequence[Piece], start: int) -> list[Piece]:
+    """A worker's job. It leaves out the minutes before `start`."""
+    total = Counter()
+    for piece in pieces:
+        total.load(piece.rows())
+    table = total.table(start, dictionaries=True)
+    return [Piece.of(packing.trim(table.slice(at, 4 * SLICE_ROWS))) for at in range(0, len(table), 4 * SLICE_ROWS)]
+
+
+def _load(pieces: Iterable[Piece], counter: Counter) -> Iterator[int]:
+    for table in map(Piece.rows, pieces):
+        for start in range(0, len(table), SLICE_ROWS):
+            counter.load(rows := table.slice(start, SLICE_ROWS))
+            yield len(rows)
 
 
 class StripedCounts:
     def __init__(self, timeline: Timeline) -> None:
         """Takes the counts out of a timeline that has just been read from a checkpoint."""
         self._timeline = timeline
-        self.current, self.pending = Counter(), Counter()
-        (current, pending), timeline.striped_counts = timeline.striped_counts, (b"", b"")
-        packing.load(current, self.current)
-        packing.load(pending, self.pending)
+        exported, timeline.striped_counts = timeline.striped_counts, (b"", b"")
+        self.current, self.pending = (
+            Sum(msgspec.msgpack.decode(each, type=list[Piece]) if each else ()) for each in exported
+        )
 
     def export(self) -> tuple[bytes, bytes]:
-        return packing.export(self.current), packing.export(self.pending)
+        current, pending = self.current.whole(), self.pending.whole()
+        return msgspec.msgpack.encode(current) if current else b"", msgspec.msgpack.encode(pending) if pending else b""
 
-    def observe(self, record: Record, *served: Counter) -> None:
-        """Takes each record that took effect. `served` is the counter of the home's fold, if it has one."""
+    def is_followed_by(self, counter: Counter) -> bool:
+        """A sum that begins again from nothing has no followers."""
+        return counter in self.current.followers or counter in self.pending.followers
+
+    def drop_follower(self, counter: Counter) -> None:
+        self.current.followers.discard(counter)
+        self.pending.followers.discard(counter)
+
+    def observe(self, record: Record) -> None:
+        """Takes each record that took effect."""
         timeline, spread = self._timeline, self._timeline.spread
         if isinstance(record, Gathered):
-            packing.load(record.counts, self.current, *served)
-            packing.load(record.pending or b"", self.pending)
+            self.current.add(record.counts)
+            self.pending.add(record.pending or b"")
         elif isinstance(record, Recounted):
-            for counter in (self.pending,) if record.is_pending else (self.current, *served):
-                packing.load(record.counts, counter)
+            (own := self.pending if record.is_pending else self.current).add(record.counts)
+            own.forget(timeline.exact_until)
+            for counter in own.followers:
                 counter.forget(timeline.exact_until)
         elif isinstance(record, Enforce):
-            self.current.take_over(self.pending, timeline.closed_until)
-            self.pending = Counter()
+            self.current, self.pending = self.current.followed_by(self.pending, timeline.closed_until), Sum()
         elif isinstance(record, Cutover):
             self.current.forget(record.exact_until)
             self.pending.forget(record.exact_until)
         if spread.current.since == timeline.position:
-            self.current = Counter()
+            self.current = Sum()
         if spread.pending.since == timeline.position:
-            self.pending = Counter()
+            self.pending = Sum()

@@ -32,7 +32,8 @@ class Enrolment:
         self._name = name
         self._network = network
         self._routes = routes
-        self._enrolled: dict[int, Voter | None] = {}
+        self._enrolled: dict[int, str | None] = {}
+        """The incarnation in which it was a voter then. A takeover keeps that, and so makes no node unready."""
         self._timeouts: dict[int, float] = {}
         self._news = asyncio.Event()
 
@@ -65,7 +66,8 @@ class Enrolment:
         return [
             route
             for number, route in self._routes().items()
-            if number not in self._enrolled or self._voter(route) not in (None, self._enrolled[number])
+            if number not in self._enrolled
+            or ((voter := self._voter(route)) and voter.incarnation != self._enrolled[number])
         ]
 
     async def _ask(self, route: Route) -> None:
@@ -81,4 +83,4 @@ class Enrolment:
             return
         else:
             self._timeouts.pop(route.partition, None)
-            self._enrolled[route.partition] = request.voter
+            self._enrolled[route.partition] = request.voter.incarnation if request.voter else None

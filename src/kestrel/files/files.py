@@ -25,7 +25,7 @@ from kestrel.files.holdings import Holdings
 from kestrel.files.host import Host
 from kestrel.files.shortfall import TakeCensus
 from kestrel.files.slices import in_slices
-from kestrel.files.transfer import Transfers, Urgency, Withheld
+from kestrel.files.transfer import UNPACED_BYTES, Transfers, Urgency, Withheld
 from kestrel.files.uploads import Uploads
 from kestrel.storage.copies import CHUNK_BYTES, DAMAGED, Copies
 from kestrel.storage.store import DamagedFile, FileStore, Unfetchable, UnreadableFile, partition_of_file
@@ -107,6 +107,14 @@ class Files:
         if failures:
             withheld = [failure for failure in failures.values() if isinstance(failure, Withheld)]
             raise (Withheld if withheld else Unfetchable)(str((*withheld, *failures.values())[0]), tuple(failures))
+
+    async def read_range(self, ref: FileRef, offset: int, size: int) -> bytes:
+        """Unverified bytes from any holder, for a reader that checks each page."""
+        ref, end = self.holdings.ref(ref.name) or ref, offset + size
+        starts = range(offset, end, UNPACED_BYTES)
+        chunks = [await self.transfers.read(ref, at, Urgency.NOW, min(UNPACED_BYTES, end - at)) for at in starts]
+        self.transfers.bytes_received += size
+        return b"".join(chunks)
 
     async def search(self, refs: Iterable[FileRef]) -> None:
         """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back."""

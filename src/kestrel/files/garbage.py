@@ -17,12 +17,18 @@ from kestrel.storage.copies import Copies
 from kestrel.storage.leftovers import delete_expired, leftovers
 from kestrel.storage.salvage import is_salvaged, salvage
 from kestrel.timeline.files import FileRef
+from kestrel.timeline.stripes import home_of
 from kestrel.topics import topic
 
 READER_ROUNDS = 7
 """How often the leader must call an untouched file retired or surplus, so that reads in flight finish first."""
 WRITER_ROUNDS = 60
 """The same for a file that the leader has never heard of: a job may be about to publish it."""
+SLOW_FOLD_S = 30.0, 900.0
+"""While a fold has been under construction for between these times, the files that compaction retires stay for it.
+
+A quicker one has those rounds, and one that keeps failing or is stuck must not fill the disk.
+"""
 _NAMES_IN_QUESTION = 16_384
 _SURPLUS_IN_ROUND = 256
 _DELETED_AT_ONCE = 16
@@ -88,7 +94,8 @@ class Collector:
         def waited(name: str, rounds: int) -> bool:
             return name in condemned and condemned[name].rounds >= rounds
 
-        due = [name for name in verdicts.retired if waited(name, READER_ROUNDS)]
+        retired = () if self._is_read_slowly(partition) else verdicts.retired
+        due = [name for name in retired if waited(name, READER_ROUNDS)]
         due += [name for name in verdicts.unknown if waited(name, WRITER_ROUNDS)]
         await self._delete(due, condemned)
         surplus = [ref for ref in verdicts.surplus if waited(ref.name, READER_ROUNDS)]
@@ -100,6 +107,10 @@ class Collector:
     async def expire_leftovers(self) -> None:
         for partition, paths in (await self._copies.run(leftovers, self._node.config.dir)).items():
             await self._copies.run(delete_expired, paths, (await self._ask(partition, [])).floor)
+
+    def _is_read_slowly(self, partition: int) -> bool:
+        logs = (log for number, log in self._node.partitions.items() if home_of(number) == partition)
+        return any(SLOW_FOLD_S[0] < log.warming_s < SLOW_FOLD_S[1] for log in logs)
 
     async def _ask(self, partition: int, names: list[str]) -> Verdicts:
         question = AskNeed(partition, self._node.name, names)

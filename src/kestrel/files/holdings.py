@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+from collections import deque
 from collections.abc import Awaitable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -71,6 +72,12 @@ class Holding:
     missing: set[str] = field(default_factory=set)
     whole: bool = False
     owed: int = 0
+    was_sound: bool = False
+    """The list that this one replaces was whole, and nothing was lacking. A takeover makes no node unhealthy."""
+
+    @property
+    def is_known(self) -> bool:
+        return self.whole or self.was_sound
 
 
 class Holdings:
@@ -88,6 +95,7 @@ class Holdings:
         self._suspects: dict[str, FileRef] = {}
         self._work = asyncio.Event()
         self._alarm = asyncio.Event()
+        self._reported = deque[tuple[str, int]](maxlen=100)
         self._rereader = Rereader(partial(self._verify, urgency=Urgency.REPAIR))
         node.network.handle(Assign, self._assign)
         node.network.handle(Reread, self._reread)
@@ -96,7 +104,7 @@ class Holdings:
     @property
     def known(self) -> bool:
         """Every partition's file replicator has said what this node must hold."""
-        return self.enrolment.complete and all(holding.whole for holding in self.of.values())
+        return self.enrolment.complete and all(holding.is_known for holding in self.of.values())
 
     @property
     def missing(self) -> int:
@@ -140,11 +148,17 @@ class Holdings:
 
     async def set_aside(self, name: str, stamp: int | None) -> None:
         if stamp is not None:
+            self._report(name, stamp)
+            await self._copies.run(self._copies.set_aside, name, stamp)
+        self.lacks(name)
+
+    def _report(self, name: str, stamp: int) -> None:
+        """Once, though several checks may be reading the copy at the same time."""
+        if (name, stamp) not in self._reported:
+            self._reported.append((name, stamp))
             log.error("the copy of %s is damaged, and will be replaced from another node", name)
             self.damaged += 1
             self._alarm.set()
-            await self._copies.run(self._copies.set_aside, name, stamp)
-        self.lacks(name)
 
     async def repair(self) -> None:
         try:
@@ -214,7 +228,8 @@ class Holdings:
         store, before = self._copies.store, self.of.get(message.partition)
         refs = [*message.held, *(before.refs.values() if before and message.basis and message.recount else ())]
         absent = await self._copies.scan(store.lacking, refs)
-        holding = self.of.get(message.partition) if message.basis else Holding()
+        was_sound = before is not None and before.is_known and not (before.missing or before.owed)
+        holding = self.of.get(message.partition) if message.basis else Holding(was_sound=was_sound)
         if holding is None or holding.serial != message.basis:
             return Assigned(False)
         self.of[message.partition] = holding

@@ -24,7 +24,7 @@ from kestrel.files.verified import Verified
 from kestrel.limits import MIB
 from kestrel.storage import versions
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble, Listed
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import FULL_BYTES, FileRef
 from kestrel.timeline.records import Deleted, Record, Uploaded, Uploading
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
@@ -47,7 +47,7 @@ SCRUB_BYTES_IN_ROUND = 20 * MIB
 SCRUB_REST_ROUNDS = 6
 UPLOADS_AT_ONCE = 8
 _BATCH_FILES = 256
-_BATCH_BYTES = 4096 * MIB
+_BATCH_BYTES = UPLOADS_AT_ONCE * FULL_BYTES
 DELETES_IN_ROUND = 1000
 
 
@@ -165,7 +165,7 @@ class Objects:
         unread = {}
         if self.url in listed:  # Those in an earlier --archive are read as they are copied.
             await self._verified.open()
-            own = [ref for ref in held if ref.bucket == self.url]
+            own = [ref async for refs in in_slices(held) for ref in refs if ref.bucket == self.url]
             unread = await self._verified.review(own, listed[self.url], self._damaged)
         self.lost = (missing | self._damaged | (self.lost & unread.keys())) & self._partition.timeline.files.keys()
         self.unread = {name: tag for name, tag in unread.items() if name not in self.lost}

@@ -4,13 +4,13 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 
-from kestrel.limits import MIB
+from kestrel.files.placement import cold_until
 from kestrel.settings import DAY_MINUTES
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import FULL_BYTES, FULL_ROWS, FileRef
 from kestrel.timeline.timeline import Timeline
 
-FINAL_ROWS = 16_000_000
-FINAL_BYTES = 512 * MIB
+FINAL_ROWS = FULL_ROWS // 2
+FINAL_BYTES = FULL_BYTES // 2
 """Compaction leaves an archive alone once it is larger than either."""
 FINAL_AGE_MINUTES = 6 * 60
 """Most late events are younger, and find their files on the disks."""
@@ -28,7 +28,7 @@ def is_final(ref: FileRef) -> bool:
 def waiting(timeline: Timeline) -> list[FileRef]:
     """The files of days before yesterday, and large ones sooner, but none that a fold is built from."""
     folded = timeline.exact_until - timeline.settings.dedup_minutes
-    old = min(folded, (timeline.exact_until // DAY_MINUTES - 1) * DAY_MINUTES)
+    old = min(folded, cold_until(timeline.exact_until))
     aged, aside = folded - FINAL_AGE_MINUTES, timeline.set_aside()
     return [
         ref
@@ -44,10 +44,11 @@ def largest_first(ref: FileRef) -> tuple[int, str]:
 
 
 def batches(refs: Iterable[FileRef], most_files: int, most_bytes: int) -> Iterator[list[FileRef]]:
+    """Joined files count as full ones, or too few would be uploaded at once."""
     batch: list[FileRef] = []
     for ref in refs:
         batch.append(ref)
-        if len(batch) >= most_files or sum(each.size for each in batch) >= most_bytes:
+        if len(batch) >= most_files or sum(min(each.size, FULL_BYTES) for each in batch) >= most_bytes:
             yield batch
             batch = []
     if batch:

@@ -6,14 +6,30 @@ from kestrel.log.route import COPIES
 from kestrel.settings import DAY_MINUTES
 from kestrel.timeline.files import FileRef
 
+BUSY_SETS = 256
+"""A busy partition's archives lie on this many sets of history nodes."""
+_SHARE_STRIDE = 17
 
-def cold_day(ref: FileRef, exact_until: int) -> int | None:
-    """The day with which an archive moves to history nodes, once a whole further day has closed."""
+
+def cold_until(exact_until: int) -> int:
+    """Archives that end by this minute move to history nodes, since a whole further day has closed."""
+    return (exact_until // DAY_MINUTES - 1) * DAY_MINUTES
+
+
+def cold_period(ref: FileRef, exact_until: int) -> int | None:
+    """What a file moves to history nodes with, if it does: its day, or else a number below 0.
+
+    A busy partition's day would fill any three disks. So each hour of each share has a number, which also lets a replay
+    count a minute's shares on different nodes.
+    """
     # A restore's archives move on as they come, since the replicas alone may have no room for all of them.
     archive = ref.kind == "archive" or (ref.kind == "incoming" and ref.name.endswith(".parquet"))
-    if not archive or ref.end > (exact_until // DAY_MINUTES - 1) * DAY_MINUTES:
+    if not (archive or ref.is_joined) or ref.end > cold_until(exact_until):
         return None
-    return ref.start // DAY_MINUTES
+    if not (ref.share or ref.is_joined):
+        return ref.start // DAY_MINUTES
+    hour = (ref.end - 1) // 60  # Late events can pull a file's start far back.
+    return -1 - (hour + _SHARE_STRIDE * (ref.share[0] if ref.share else 0)) % BUSY_SETS
 
 
 def targets(preferred: Iterable[str], gone: Collection[str], machine_of: Callable[[str], str]) -> tuple[str, ...]:
@@ -39,7 +55,7 @@ def homes(
     down: Collection[str],
     leaving: Collection[str],
 ) -> tuple[str, ...]:
-    """A day changes homes on a repeated offer only, and not for a node that may merely be restarting."""
+    """A period changes homes on a repeated offer only, and not for a node that may merely be restarting."""
     if len(present) < COPIES or any(name in leaving for name in present):
         return offered
     return offered if offered == offered_before and not any(name in down for name in present) else present

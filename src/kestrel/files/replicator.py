@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Protocol
@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from kestrel.cluster import changes
 from kestrel.cluster.reports import Shortfall
-from kestrel.errors import KestrelError, Unavailable
+from kestrel.errors import KestrelError, NotLeader, Unavailable
 from kestrel.files import placement
 from kestrel.files.assessment import Wanted, assess
 from kestrel.files.catalog import Catalog, Holder, Names
+from kestrel.files.copying import BATCH_FILES, Copier
 from kestrel.files.drafts import is_draft, staged_blocks
 from kestrel.files.former import expire_former
 from kestrel.files.garbage import Verdicts
@@ -28,16 +29,16 @@ from kestrel.files.host import Host
 from kestrel.files.objects import Objects
 from kestrel.files.ownership import Ownership
 from kestrel.files.rereading import ANSWER_S, Reread
-from kestrel.files.slices import in_slices, summaries
+from kestrel.files.slices import in_slices
 from kestrel.files.strays import expired_until
+from kestrel.files.targets import Targets
 from kestrel.files.transfer import Transfers, Urgency
 from kestrel.files.uploads import Uploads
-from kestrel.limits import MIB
 from kestrel.log.route import Voter
-from kestrel.settings import END_OF_TIME
 from kestrel.storage.copies import DAMAGED
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
-from kestrel.timeline.records import Enforce, Placed, Record
+from kestrel.timeline.records import Enforce, Record
+from kestrel.timeline.table import Day
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -48,14 +49,11 @@ log = logging.getLogger(__name__)
 TICK_S = 0.5
 HEALTH_S = 3.0
 REVIEW_S = 60.0
-"""How often every file is looked at even if nothing happened, for days that have turned cold or changed homes."""
-SETTLE_S = 120.0
-"""A new archive of an old day stays with the replicas this long, because compaction will probably merge it."""
+REVIEWED_FILES = 8192
+"""So many files are looked at that often even if nothing happened, in rotation, since days turn cold."""
 CALL_REPLICA_S = 2.0
 CALL_HOLDER_S = 20.0
 RETRY_S = 3.0
-_BATCH_FILES = 64
-_BATCH_BYTES = 256 * MIB
 _FILES_BETWEEN_PAUSES = 256
 _EXAMINED_BETWEEN_PAUSES = 32
 _CALL_S = 5.0
@@ -94,29 +92,19 @@ class FileReplicator:
         self._partition = partition
         self._catalog = Catalog(partition.number)
         self.loaded = False
-        self._replicas: tuple[str, ...] = ()
-        self._stripes: dict[int | None, tuple[str, ...]] = {}
-        """The replicas of each open stripe."""
+        self._targets = Targets(node, partition, self._catalog)
+        self._copier = Copier(self._catalog, self._targets, node.files.transfers, partition.propose)
         self._voters: set[Voter] = set()
-        self._homes: dict[int, tuple[str, ...]] = {}
-        self._offered: dict[int, tuple[str, ...]] = {}
-        self._gone: set[str] = set()
-        self._draining: set[str] = set()
-        self._down: set[str] = set()
         self._review_at = self._health_at = self._assess_at = 0.0
+        self._unexamined: list[Day] = []
+        """All their files count as changed."""
+        self._rota: list[Day] = []
         self._wanted: dict[str, Wanted] = {}
         self._owed: dict[str, tuple[str, ...]] = {}
         """For each file, the nodes that should have it by now, and are not yet its holders."""
-        self._misplaced: dict[Urgency, dict[str, None]] = {Urgency.REPAIR: {}, Urgency.MOVE: {}}
-        """Queues of the files whose holders are not their targets: those that lack copies, and the others."""
-        self._moving: set[str] = set()
-        self._taking: Counter[str] = Counter()
-        """The nodes that the batches under way may make holders."""
-        self._not_before: dict[str, float] = {}
-        """Nodes that lately failed to take files."""
-        self._refusing: set[str] = set()
-        """Those whose last attempt failed."""
         self._calling: set[str] = set()
+        self._look: tuple[float, asyncio.Task[int]] | None = None
+        """The latest census's, and when it began."""
         self._finders: dict[str, set[str]] = {}
         """For each lost file, the nodes that have asked whether they need their copy."""
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
@@ -129,9 +117,8 @@ class FileReplicator:
             self._catalog.load(self._partition.timeline.files, names)
         self.shortfall, self.loaded = self._assess(), True
         async with asyncio.TaskGroup() as tasks:
-            # Repairs have a task of their own, so that they never wait behind a paused move.
-            tasks.create_task(_repeat(lambda: self._copy_batch(Urgency.REPAIR)))
-            tasks.create_task(_repeat(lambda: self._copy_batch(Urgency.MOVE)))
+            tasks.create_task(self._copier.run(Urgency.REPAIR))
+            tasks.create_task(self._copier.run(Urgency.MOVE))
             tasks.create_task(_repeat(self._look_around))
             tasks.create_task(_repeat(self._review))
             tasks.create_task(self.objects.run())
@@ -156,20 +143,20 @@ class FileReplicator:
         return [
             name
             for node, holder in catalog.holders.items()
-            for name in (catalog.held_only_by([node]) if holder.silent or node in self._gone else holder.missing)
+            for name in (
+                catalog.held_only_by([node]) if holder.silent or node in self._targets.gone else holder.missing
+            )
             if name in timeline.files and is_draft(timeline, timeline.files[name])
         ]
 
     def finders(self, ref: FileRef) -> tuple[str, ...]:
         """The running nodes beside its holders that may have been given a copy of a lost file."""
-        nodes = {*self._partition.replica.route.nodes, *self._keepers(ref), *self._finders.get(ref.name, ())}
-        return tuple(sorted(nodes.difference(ref.holders, self._down, self._gone)))
+        nodes = {*self._partition.replica.route.nodes, *self._targets.keepers(ref), *self._finders.get(ref.name, ())}
+        return tuple(sorted(nodes.difference(ref.holders, self._targets.down, self._targets.gone)))
 
     def may_place_on(self, name: str) -> bool:
         """Whether it may yet give the node a file: a copy is under way, or it hasn't heard that the node is leaving."""
-        is_home = any(name in homes for homes in self._homes.values())
-        leaving = name in self._draining or name in self._gone or name in self._down
-        return name in self._taking or name in self._all_replicas() or (is_home and not leaving)
+        return self._copier.is_giving_to(name) or self._targets.may_include(name)
 
     async def judge(self, holder: str, names: list[str]) -> Verdicts:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
@@ -186,7 +173,7 @@ class FileReplicator:
         last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}
         for name in (name for name in names if name not in runs and name not in last_traces):
             if ref := files.get(name):
-                if holder not in (*ref.holders, *self._targets(ref)) and name not in self.objects.lost:
+                if holder not in (*ref.holders, *self._targets.of(ref)) and name not in self.objects.lost:
                     verdicts.surplus.append(ref)
             elif name in self._catalog.retired or name.endswith((DAMAGED, RUN_SUFFIX)):
                 verdicts.retired.append(name)
@@ -195,25 +182,36 @@ class FileReplicator:
         return verdicts
 
     async def census(self, within_s: float | None = None) -> Shortfall:
-        """What is missing, by a look that every holder took at its disk after this call began.
+        """What is missing, by a look that every holder took at its disk after the question was first asked.
 
-        If nothing is, the copies that their holders have not read through `within_s` are unconfirmed.
+        That was `within_s` ago, or else now. A look at a long list outlasts a call, so a repeated question joins it.
+        If nothing is missing, the copies that their holders have not read through since then are unconfirmed.
         """
+        asked_at = time.monotonic() - (within_s or 0)
         await self._partition.confirm_leadership()
-        await self.objects.recount()
-        changed = len(self.objects.unread)
+        if self._look is None or self._look[1].done() or within_s is None or self._look[0] < asked_at:
+            self._look = time.monotonic(), asyncio.create_task(self._look_everywhere())
+        changed = await asyncio.shield(self._look[1])
         await self._review_all()
+        within_s = None if within_s is None else time.monotonic() - asked_at
         holders = self._catalog.holders
-        await asyncio.gather(*(self._recount(name) for name in holders.keys() - self._gone))
-        # Files may have moved meanwhile, to nodes that were not asked.
-        moved_to = [name for name, holder in holders.items() if holder.untold and not holder.silent]
-        await asyncio.gather(*(self._recount(name) for name in moved_to if name not in self._gone))
-        await self._review_all()
-        names = [name for name, holder in holders.items() if holder.names and name not in self._gone]
+        names = [name for name, holder in holders.items() if holder.names and name not in self._targets.gone]
         asked = () if self.shortfall.missing else names
         unread = changed + sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
         await self._partition.confirm_leadership()
         return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
+
+    async def _look_everywhere(self) -> int:
+        """Returns how many of the bucket's objects have changed since they were read."""
+        await self.objects.recount()
+        changed = len(self.objects.unread)
+        await self._review_all()
+        holders = self._catalog.holders
+        await asyncio.gather(*(self._recount(name) for name in holders.keys() - self._targets.gone))
+        # Files may have moved meanwhile, to nodes that were not asked.
+        moved_to = [name for name, holder in holders.items() if holder.untold and not holder.silent]
+        await asyncio.gather(*(self._recount(name) for name in moved_to if name not in self._targets.gone))
+        return changed
 
     async def _reread(self, name: str, within_s: float | None) -> int:
         with contextlib.suppress(KestrelError):
@@ -224,56 +222,21 @@ class FileReplicator:
         """Tells a node that has started, or has been promoted, all that it must hold."""
         if voter and voter not in self._partition.replica.route.voters:
             raise Unavailable(f"partition {self._partition.number} has no such voter for {name}")
-        if name in self._gone:
+        if self._targets.hear_from(name):
             self._change_all()
-        self._gone, self._down = self._gone - {name}, self._down - {name}
-        self._not_before.pop(name, None)
+        self._copier.not_before.pop(name, None)
         await self._review_all()
         if not await self._recount(name):
             raise Unavailable(f"the file replicator of partition {self._partition.number} can't reach {name}")
 
     async def _upload(self, ref: FileRef, url: str) -> None:
-        nodes = [name for name in ref.holders or self._replicas if name not in self._down | self._gone]
+        nodes = [
+            name
+            for name in ref.holders or self._targets.replicas
+            if name not in self._targets.down | self._targets.gone
+        ]
         nodes += self._finders.get(ref.name, set()).difference(nodes)
-        await self._node.files.uploads.upload(ref, url, sorted(nodes, key=lambda name: name != self._node.name))
-
-    def _stays_draft(self, ref: FileRef) -> bool:
-        timeline = self._partition.timeline
-        has_end = timeline.replay is None or timeline.replay.governs is not None
-        return not has_end and is_draft(timeline, ref) and ref.holders[0] not in self._draining
-
-    def _targets(self, ref: FileRef) -> tuple[str, ...]:
-        if ref.bucket:
-            return ()
-        if self._stays_draft(ref):
-            return ref.holders
-        day = placement.cold_day(ref, self._partition.timeline.exact_until)
-        published = self._catalog.published.get(ref.name)
-        if day is not None and (published is None or time.monotonic() >= published + SETTLE_S):
-            # Without homes, as while the coordinator is down, a cold file stays where it is.
-            homes = (name for name in self._homes.get(day, ()) if name not in self._draining)
-            preferred = (*homes, *self._in_place(ref))
-        elif ref.share is None or self._is_of_open_stripe(ref):
-            preferred = self._keepers(ref)
-        else:
-            preferred = self._in_place(ref)  # A resize moves no history.
-        return placement.targets(preferred, self._gone, self._node.view.machine_of)
-
-    def _is_of_open_stripe(self, ref: FileRef) -> bool:
-        spread = self._partition.timeline.spread
-        return ref.first > spread.opened and spread.keeper_of(ref.share) in self._stripes
-
-    def _keepers(self, ref: FileRef) -> tuple[str, ...]:
-        """The replicas of the log that works on the file."""
-        return self._stripes.get(self._partition.timeline.spread.keeper_of(ref.share), self._replicas)
-
-    def _in_place(self, ref: FileRef) -> tuple[str, ...]:
-        """The holders that stay, and then nodes to fill their gaps."""
-        staying = [name for name in ref.holders if name not in self._draining and name not in self._gone]
-        return placement.zones_first(staying, self._keepers(ref), self._node.view.zone_of)
-
-    def _all_replicas(self) -> set[str]:
-        return set(self._replicas).union(*self._stripes.values())
+        await self._node.files.uploads.upload(ref, url, nodes)
 
     async def _look_around(self) -> bool:
         if time.monotonic() >= self._health_at:
@@ -281,53 +244,35 @@ class FileReplicator:
             await self._ask_health()
         if time.monotonic() >= self._review_at:
             self._review_at = time.monotonic() + RETRY_S
-            await self._ask_homes()
-            self._review_at = time.monotonic() + REVIEW_S
-            for names in await summaries(self._partition.timeline.table, _names_on_disks):
-                self._catalog.changed |= names
-                await asyncio.sleep(0)
+            if await self._targets.ask_homes(staying=self.objects.uploads_fail or not self.objects.url):
+                self._change_all()
+            self._review_at, room = time.monotonic() + REVIEW_S, REVIEWED_FILES
+            self._rota = self._rota or list(self._partition.timeline.table.days())
+            while self._rota and room > 0:
+                self._unexamined.append(day := self._rota.pop())
+                room -= len(day.summary(_names_on_disks))
         return False
 
     async def _ask_health(self) -> None:
-        homes = (name for names in self._homes.values() for name in names)
-        health = await self._node.control.health(sorted({*self._catalog.holders, *self._all_replicas(), *homes}))
-        gone, draining, self._down = (
-            {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
-        )
-        for name in self._down & self._catalog.holders.keys():
+        if await self._targets.ask_health():
+            self._review_at = 0.0
+            self._change_all()
+        for name in self._targets.down & self._catalog.holders.keys():
             if not self._catalog.holders[name].silent:
                 self._catalog.holders[name].due = 0.0
-        if (gone, draining) != (self._gone, self._draining):
-            self._gone, self._draining, self._review_at = gone, draining, 0.0
-            self._change_all()
-
-    async def _ask_homes(self) -> None:
-        exact_until = self._partition.timeline.exact_until
-        # Files that are about to go to the bucket are not worth moving first.
-        staying = self.objects.uploads_fail or not self.objects.url
-        oldest = (
-            await summaries(self._partition.timeline.table, _oldest_on_disks, "archive", "incoming") if staying else ()
-        )
-        days = {placement.cold_day(ref, exact_until) for ref in oldest if ref}
-        cold = sorted(day for day in days if day is not None)
-        offered = await self._node.control.homes(self._partition.number, cold) if cold else {}
-        leaving = self._gone | self._draining
-        self._homes = {
-            day: placement.homes(self._homes.get(day, ()), self._offered.get(day, ()), names, self._down, leaving)
-            for day, names in offered.items()
-        }
-        self._offered = offered
 
     async def _review(self) -> bool:
         """The shortfall changes only once every changed file is examined: a gone node's copies count as wanted ones."""
         catalog = self._catalog
         self._follow_route()
+        while self._unexamined and len(catalog.changed) < _EXAMINED_BETWEEN_PAUSES:
+            catalog.changed |= self._unexamined.pop().summary(_names_on_disks)
         for _ in range(min(len(catalog.changed), _EXAMINED_BETWEEN_PAUSES)):
             self._examine(catalog.changed.popitem()[0])
-        if not catalog.changed and time.monotonic() >= self._assess_at:
+        if not (more := bool(catalog.changed or self._unexamined)) and time.monotonic() >= self._assess_at:
             self._count_owed()
             self.shortfall = self._assess()
-        return bool(catalog.changed)
+        return more
 
     async def _review_all(self) -> None:
         while True:
@@ -343,24 +288,25 @@ class FileReplicator:
             (each.number for each in self._partition.timeline.spread.stripes),
         )
         of_stripes = [found for number in numbers if (found := self._node.view.routes.get(number))]
-        stripes: dict[int | None, tuple[str, ...]] = {each.partition: tuple(sorted(each.nodes)) for each in of_stripes}
         voters = {voter for each in (route, *of_stripes) for voter in each.voters}
         for voter in self._voters ^ voters:
             if holder := self._catalog.holders.get(voter.node):
                 holder.doubted, holder.due = True, 0.0
-        if set(route.nodes) != set(self._replicas) or stripes != self._stripes:
-            if self._replicas:  # At first, all files are waiting to be looked at anyway.
+        if self._targets.follow(route, of_stripes):
+            self._health_at = 0.0
+            if self._voters:  # At first, all files are waiting to be looked at anyway.
                 self._change_all()
-            self._replicas, self._stripes, self._health_at = route.nodes, stripes, 0.0
         self._voters = voters
 
     def _change_all(self) -> None:
-        self._catalog.changed = dict.fromkeys(self._catalog.files) | self._catalog.changed
+        self._unexamined = list(self._partition.timeline.table.days())
 
     def _assess(self) -> Shortfall:
         held = max((len(holder.names) for holder in self._catalog.holders.values()), default=0)
         self._assess_at = time.monotonic() + held / _ASSESSED_PER_S
-        short = assess(self._catalog, self._wanted, self._gone, self._down | self._refusing, self.stranded())
+        short = assess(
+            self._catalog, self._wanted, self._targets.gone, self._targets.down | self._copier.refusing, self.stranded()
+        )
         if lost := self.objects.lost & self._catalog.files.keys():
             names = tuple(sorted((*short.lost_names, *lost)))
             return replace(short, sourceless=short.sourceless + len(lost), lost=len(names), lost_names=names)
@@ -375,66 +321,30 @@ class FileReplicator:
     def _examine(self, name: str) -> None:
         self._wanted.pop(name, None)
         self._owed.pop(name, None)
-        for queue in self._misplaced.values():
+        for queue in self._copier.misplaced.values():
             queue.pop(name, None)
-        if (ref := self._catalog.files.get(name)) and not ref.bucket and not self._stays_draft(ref):
-            targets = self._targets(ref)
+        if (ref := self._catalog.files.get(name)) and not ref.bucket and not self._targets.stays_draft(ref):
+            targets = self._targets.of(ref)
             takers = tuple(node for node in targets if node not in ref.holders)
-            if lacking := placement.lacking(ref, self._gone, self._node.view.machine_of):
+            if lacking := placement.lacking(ref, self._targets.gone, self._node.view.machine_of):
                 self._wanted[name] = Wanted(lacking, takers)
-            if takers and (lacking or placement.cold_day(ref, self._partition.timeline.exact_until) is None):
+            if takers and (lacking or placement.cold_period(ref, self._partition.timeline.exact_until) is None):
                 self._owed[name] = takers
             if placement.next_step(ref, targets, ()):
-                self._misplaced[Urgency.REPAIR if lacking else Urgency.MOVE][name] = None
-
-    def _next_batch(self, urgency: Urgency) -> dict[FileRef, tuple[str, ...]]:
-        """Files that can make progress now, each with the nodes that must copy or verify it."""
-        now, size, queue = time.monotonic(), 0, self._misplaced[urgency]
-        self._not_before = {name: until for name, until in self._not_before.items() if until > now}
-        unready = self._down | self._not_before.keys()
-        batch: dict[FileRef, tuple[str, ...]] = {}
-        for name in list(itertools.islice(queue, _FILES_BETWEEN_PAUSES)):
-            queue[name] = queue.pop(name)
-            ref = self._catalog.files.get(name)
-            if ref and name not in self._moving and (nodes := placement.next_step(ref, self._targets(ref), unready)):
-                batch[ref] = nodes
-                size += ref.size
-                if len(batch) >= _BATCH_FILES or size >= _BATCH_BYTES:
-                    break
-        return batch
-
-    async def _copy_batch(self, urgency: Urgency) -> bool:
-        batch = self._next_batch(urgency)
-        shares: dict[str, list[FileRef]] = defaultdict(list)
-        for ref, nodes in batch.items():
-            for name in nodes:
-                shares[name].append(ref)
-        names = {ref.name for ref in batch}
-        self._moving |= names
-        self._taking += Counter(shares.keys())
-        try:
-            store_on = self._node.files.transfers.store_on
-            replies = await asyncio.gather(*(store_on(name, share, urgency) for name, share in shares.items()))
-            verified = dict(zip(shares, replies, strict=True))
-            self._not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}
-            self._refusing = (self._refusing - shares.keys()) | {name for name in shares if not verified[name]}
-            placed = {}
-            for ref, nodes in batch.items():
-                holders = placement.holders_after(ref, [name for name in nodes if ref.name in verified[name]])
-                if set(holders) != set(ref.holders):
-                    placed[ref.name] = holders
-            return bool(placed) and await self._partition.propose(Placed(placed))
-        finally:
-            self._moving -= names
-            self._taking -= Counter(shares.keys())
+                self._copier.misplaced[Urgency.REPAIR if lacking else Urgency.MOVE][name] = None
 
     async def _tell(self, name: str, holder: Holder) -> None:
-        async with holder.turn:
-            await self._assign(name, holder, recount=False)
+        with contextlib.suppress(NotLeader):
+            while True:
+                async with holder.turn:
+                    await self._assign(name, holder, recount=False)
+                if holder.silent or not holder.untold or self._catalog.holders.get(name) is not holder:
+                    break
+                await asyncio.sleep(TICK_S / 10)
         self._calling.discard(name)
 
     async def _recount(self, name: str) -> bool:
-        """Whether the node answered."""
+        """Whether the node answered. Requests run it, so it can outlast the leadership."""
         while True:
             holder = self._catalog.holder(name)
             async with holder.turn:
@@ -443,12 +353,15 @@ class FileReplicator:
 
     async def _assign(self, name: str, holder: Holder, recount: bool) -> bool:
         """Brings the holder's list of holdings a step closer to date. Returns whether it has counted all its files."""
+        if self._node.files.replicators.get(self._partition.number) is not self:
+            # Two replicators would keep replacing each other's unfinished list.
+            raise NotLeader(f"{self._node.name} has stopped keeping the files of partition {self._partition.number}")
         if self._catalog.holders.get(name) is not holder:
             return False
         message, reply = self._catalog.next_assignment(holder, recount), None
         try:
             with contextlib.suppress(KestrelError):
-                bulk = len(message.held) > _BATCH_FILES
+                bulk = len(message.held) > BATCH_FILES
                 timeout = _CALL_S + message.recount * len(holder.names) / _RECOUNTED_PER_S
                 reply = await self._node.network.call(name, message, Assigned, timeout, bulk=bulk)
         finally:
@@ -461,19 +374,13 @@ class FileReplicator:
         if not (holder.names or holder.owed) and (holder.silent or told):
             del self._catalog.holders[name]
         elif holder.silent or told:
-            watched = name in self._all_replicas() or holder.missing or holder.silent
+            watched = name in self._targets.all_replicas() or holder.missing or holder.silent
             holder.due = time.monotonic() + (CALL_REPLICA_S if watched else CALL_HOLDER_S)
         return message.recount and reply is not None and reply.understood
 
 
 def _names_on_disks(files: Iterable[FileRef]) -> Names:
     return {ref.name: None for ref in files if not ref.bucket}
-
-
-def _oldest_on_disks(files: Iterable[FileRef]) -> FileRef | None:
-    """If any archive of a day is cold, this one is."""
-    archives = (ref for ref in files if not ref.bucket and placement.cold_day(ref, END_OF_TIME) is not None)
-    return min(archives, key=lambda ref: ref.end, default=None)
 
 
 async def _repeat(step: Callable[[], Awaitable[bool]]) -> None:

@@ -7,6 +7,7 @@ import io
 from pathlib import PurePosixPath
 
 from kestrel.errors import Damaged, NotFound
+from kestrel.files.slices import in_slices
 from kestrel.limits import MIB
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import leftovers
@@ -41,7 +42,8 @@ class Strays:
         if self._listed_at is not None and floor < self._listed_at + LIST_EVERY_MINUTES:
             return
         listed = await self._bucket.listing(self._folder)
-        names = (listed.keys() - timeline.files.keys()).difference(() if self._with_dropped else timeline.unheld)
+        unlisted = [name async for some in in_slices(list(listed)) for name in some if name not in timeline.files]
+        names = set(unlisted).difference(() if self._with_dropped else timeline.unheld)
         ends = {}
         for name in names:
             if name.endswith(".parquet"):

@@ -7,7 +7,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import partial
@@ -24,13 +24,16 @@ from kestrel.errors import (
     Unreachable,
     Unreadable,
 )
+from kestrel.files import from_log
 from kestrel.files.host import Host
 from kestrel.files.pipeline import Pipeline, Window
 from kestrel.limits import FREE_DISK_BYTES, MIB
+from kestrel.log.entry import Entry
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.storage.store import Unfetchable, UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
+from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.topics import topic
 
 log = logging.getLogger(__name__)
@@ -155,16 +158,18 @@ class Transfers:
         await self.download(ref, urgency, source)
         return True
 
-    async def read(self, ref: FileRef, offset: int, urgency: Urgency) -> memoryview:
+    async def read(self, ref: FileRef, offset: int, urgency: Urgency, size: int = CHUNK_BYTES) -> memoryview:
         """One unverified chunk, from the first holder that gives it. `NotFound` says that `ref` may be out of date."""
         if ref.bucket:
-            size = min(CHUNK_BYTES, ref.size - offset)
+            size = min(size, ref.size - offset)
             await self._pace_briefly(urgency, size)
             return await Bucket(ref.bucket).read(ref, offset, size)
         errors: dict[str, KestrelError] = {}
-        for holder in sorted(ref.holders, key=self._rank):
+        for holder in sorted(
+            ref.holders, key=lambda name: (self._rank(name), name != self._node.name, random.random())
+        ):
             try:
-                request = ReadChunk(ref, offset, urgency)
+                request = ReadChunk(ref, offset, urgency, size)
                 return await self._node.network.call(holder, request, memoryview, CHUNK_TIMEOUT_S, bulk=True)
             except KestrelError as error:
                 errors[holder] = error
@@ -322,9 +327,24 @@ class Transfers:
         return self._silent.get(source, 0.0) > time.monotonic(), self._node.view.trip_s(source) // _EQUALLY_NEAR_S
 
     async def _copy_from(self, source: str, ref: FileRef, urgency: Urgency) -> None:
+        pull = partial(self._pull, source, ref, urgency)
+        if from_log.is_worth_a_try(ref) and (pages := await from_log.pages_of(ref, pull)):
+            pieces = await self._copies.run(from_log.find, pages, self._logs_for(ref))
+            with contextlib.suppress(Damaged):  # The fault may lie in the pieces.
+                return await self._write(source, ref, urgency, partial(from_log.read, ref, pieces, pull))
+        await self._write(source, ref, urgency, pull)
+
+    def _logs_for(self, ref: FileRef) -> list[Iterator[Entry]]:
+        return [
+            partition.log.entries_after(partition.timeline.archived)
+            for number, partition in self._node.partitions.items()
+            if home_of(number) == partition_of_file(ref.name) and is_stripe(number) == bool(ref.share)
+        ]
+
+    async def _write(self, source: str, ref: FileRef, urgency: Urgency, pull: from_log.Pull) -> None:
         is_slow = source in self._silent
         size = UNPACED_BYTES if urgency is Urgency.NOW and not is_slow else CHUNK_BYTES
-        read, trip_s = partial(self._pull, source, ref, urgency, size), 0 if is_slow else self._node.view.trip_s(source)
+        read, trip_s = partial(pull, size), 0 if is_slow else self._node.view.trip_s(source)
         with contextlib.closing(Pipeline(read, ref.size, size, trip_s, self._window)) as pipeline:
             await self._copies.write(ref, pipeline.chunk_at)
 

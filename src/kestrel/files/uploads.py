@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 
 from msgspec import Struct
@@ -30,17 +31,24 @@ class PutObject(Struct, frozen=True):
 class Uploads:
     def __init__(self, network: Network, copies: Copies, transfers: Transfers, holdings: Holdings) -> None:
         self._network, self._copies, self._transfers, self._holdings = network, copies, transfers, holdings
+        self._busy: Counter[str] = Counter()
         network.handle(PutObject, self._put)
 
     async def upload(self, ref: FileRef, url: str, nodes: Sequence[str]) -> None:
-        """Returns once the object is the file. It asks the nodes in turn for their copies."""
-        trouble = ""
-        for name in nodes:
+        """Returns once the object is the file. It asks the nodes in turn for their copies, the least busy first.
+
+        A stripe's files are left to other nodes than this one, which leads their home.
+        """
+        trouble, own = "", self._network.name
+        for name in sorted(nodes, key=lambda name: (bool(ref.share) and name == own, self._busy[name], name != own)):
+            self._busy[name] += 1
             try:
                 timeout = REQUEST_S / 2 + ref.size / _SLOWEST_BYTES_PER_S
                 trouble = await self._network.call(name, PutObject(ref, url), str, timeout)
             except KestrelError:
                 continue
+            finally:
+                self._busy[name] -= 1
             if not trouble:
                 return
         if trouble:

@@ -24,11 +24,20 @@ from kestrel.topics import topic
 
 BUSY = 0.5
 """Below this share of its time, a node holds nobody up."""
+BUSY_AMONG_MANY = 0.7
+"""The same in a large cluster. Senders that others dismiss keep landing on the leaders, so only the busiest dismiss."""
+FULL = 0.8
+"""Above this, waits grow steeply. In a large cluster, a node then compares itself with its idler peers."""
+LEADING = 0.25
+"""A leader counts as this much busier. All requests wait for its loop, and several times each."""
 MARGIN = 0.08
 MOST_SHARE = 0.3
 """Of its senders, in one round."""
 MOST_UNDER_TLS = 20
 """In one round. Their handshakes take a few percent of a core."""
+FEW_GATEWAYS = 6
+"""More share the handshakes, and one that is far busier than they may send more away. Half of them are always a little
+busier than the median, and those send fewer, since some would land on the busiest."""
 ROUND_S = 1.0
 LASTING_ROUNDS = 3
 FUTILE_ROUNDS = 3
@@ -51,25 +60,34 @@ class Shedding:
     def __init__(self, has_tls: bool) -> None:
         self._most = MOST_UNDER_TLS if has_tls else math.inf
         self._expected = math.inf
-        self._futile = self._resting = 0
+        self._futile = self._resting = self._staying = 0
         self._excesses = deque([0.0] * LASTING_ROUNDS, LASTING_ROUNDS)
 
-    def review(self, senders: int, own: float, peers: Sequence[float]) -> int:
+    def review(self, senders: int, own: float, peers: Sequence[float], gateways: int = 0) -> int:
         self._futile = self._futile + 1 if senders > self._expected else 0
         self._expected, self._resting = math.inf, max(0, self._resting - 1)
         if self._futile >= FUTILE_ROUNDS:
-            self._resting = REST_ROUNDS
-        self._excesses.append(own - median_low(peers) if own >= BUSY and len(peers) >= 2 else 0.0)
-        if self._resting or (excess := min(self._excesses)) < MARGIN:
+            self._resting, self._staying = REST_ROUNDS, senders
+        elif senders > 2 * self._staying + MOST_UNDER_TLS:  # These have come from elsewhere, so they can go again.
+            self._resting = 0
+        is_large = gateways > 2 * FEW_GATEWAYS
+        is_busy, is_urgent = own >= (BUSY_AMONG_MANY if is_large else BUSY), own >= FULL and is_large and len(peers) > 3
+        sheds_all = is_urgent and senders <= MOST_UNDER_TLS  # Even one costs a message to each leader in each turn.
+        compared = sorted(peers)[:-2] if is_urgent else peers
+        self._excesses.append(own - median_low(compared) if is_busy and len(peers) >= 2 else 0.0)
+        if (self._resting and not sheds_all) or (excess := min(self._excesses)) < MARGIN * (1 + is_urgent):
             return 0
-        surplus = int(min(self._most, senders * min(MOST_SHARE, excess)))
+        scale = min(gateways / FEW_GATEWAYS, (excess / (1.5 * MARGIN)) ** 2) if gateways > FEW_GATEWAYS else 1
+        surplus = senders if sheds_all else int(min(self._most * scale, senders * min(MOST_SHARE, excess)))
         self._expected = senders - surplus / 4
         return surplus
 
 
 class Balance:
-    def __init__(self, network: Network, gateways: Callable[[], list[str]], server: Server) -> None:
-        self._network, self._gateways, self._server = network, gateways, server
+    def __init__(
+        self, network: Network, gateways: Callable[[], list[str]], server: Server, leads: Callable[[], bool]
+    ) -> None:
+        self._network, self._gateways, self._server, self._leads = network, gateways, server, leads
         self._busy = 0.0
         self._heard: dict[str, float] = {}
         network.listen(Load, self._hear)
@@ -79,15 +97,15 @@ class Balance:
         while True:
             began, before = time.monotonic(), resources.runnable_s()
             await asyncio.sleep(until_tick(ROUND_S))
-            self._busy = (resources.runnable_s() - before) * steal.stretch() / (time.monotonic() - began)
+            busy = (resources.runnable_s() - before) * steal.stretch() / (time.monotonic() - began)
+            self._busy = busy + LEADING * self._leads()
             peers, self._heard = list(self._heard.values()), {}
-            senders = [each for each in server.connections if each.sends_events] if self._busy >= BUSY else []
-            for connection in random.sample(senders, shedding.review(len(senders), self._busy, peers)):
+            senders = [each for each in server.connections if each.sends_events] if busy >= BUSY else []
+            others = [name for name in self._gateways() if name != self._network.name] if senders else []
+            for connection in random.sample(senders, shedding.review(len(senders), self._busy, peers, len(others))):
                 connection.dismiss()
-            if senders:
-                others = [name for name in self._gateways() if name != self._network.name]
-                for name in random.sample(others, min(_PEERS, len(others))):
-                    self._network.send(name, Load(self._busy, asking=True))
+            for name in random.sample(others, min(_PEERS, len(others))):
+                self._network.send(name, Load(self._busy, asking=True))
 
     def _hear(self, sender: str, load: Load) -> None:
         if not load.asking:

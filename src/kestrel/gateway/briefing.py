@@ -58,6 +58,7 @@ class Briefing(Struct, frozen=True):
     """The node has had no time to look for a newer one."""
     with_metrics: bool = False
     level: int = levels.PREVIOUS
+    strain: float = 0.0
 
 
 class Report(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""What a gateway's child processes share. Their arguments are the descriptors of two sockets.
+"""What a gateway's child processes share. Their arguments are the descriptors of three sockets.
 
 A child holds no truth and no socket that listens, so it may be killed at any time. It loads neither numpy nor Arrow.
 """
@@ -25,18 +25,18 @@ class Child(Protocol):
     def follow(self, briefing: Briefing) -> Report: ...
 
 
-Start = Callable[[Setup, Briefing, socket.socket, asyncio.TaskGroup], Child]
+Start = Callable[[Setup, Briefing, socket.socket, socket.socket, asyncio.TaskGroup], Child]
 
 
-def run(start: Start, line: str, handover: str) -> None:
+def run(start: Start, line: str, handover: str, channel: str) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
-    gc.set_threshold(10_000, 100, 100)
-    uvloop.run(_serve(start, socket.socket(fileno=int(line)), socket.socket(fileno=int(handover))))
+    gc.set_threshold(10_000, 10, 1000)  # In a flood of reads, a rarer collection took 1.7 CPU-seconds.
+    uvloop.run(_serve(start, *(socket.socket(fileno=int(each)) for each in (line, handover, channel))))
 
 
-async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
+async def _serve(start: Start, line: socket.socket, end: socket.socket, channel: socket.socket) -> None:
     setup = read_setup(line)
     os.nice(setup.niceness)
     start_logging(setup.name, setup.log_level)
@@ -46,7 +46,7 @@ async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
 
     def follow(briefing: Briefing) -> None:
         nonlocal child
-        child = child or start(setup, briefing, end, tasks)
+        child = child or start(setup, briefing, end, channel, tasks)
         briefings.send(child.follow(briefing))
 
     async with asyncio.TaskGroup() as tasks:

@@ -1,11 +1,13 @@
 """The metrics that are read from a node's report at each scrape."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, Sample
 
 from kestrel import levels
+from kestrel.cluster.layouts import Layout
 from kestrel.cluster.reports import NodeReport, PartitionReport
+from kestrel.timeline.stripes import home_of, is_stripe
 
 _NODE: dict[str, tuple[str, Callable[[NodeReport], float]]] = {
     "node_ready": ("1 while it is in step and has all its files.", lambda n: n.ready and not n.missing_files),
@@ -51,12 +53,20 @@ def reading(name: str, meaning: str, value: float) -> Metric:
     return family(f"kestrel_{name}", meaning, float(value))
 
 
-def from_report(report: NodeReport) -> Iterator[Metric]:
+def from_report(report: NodeReport, layouts: Mapping[int, Layout]) -> Iterator[Metric]:
     for name, (meaning, read_node) in _NODE.items():
         yield reading(name, meaning, read_node(report))
-    for table, replicas in (_REPLICA, report.partitions), (_LEADER, [p for p in report.partitions if p.leading]):
+    led = [each for each in report.partitions if each.leading]
+    for table, replicas in (_REPLICA, report.partitions), (_LEADER, led):
         for name, (meaning, read) in table.items():
-            family = GaugeMetricFamily(f"kestrel_{name}", meaning, labels=["partition"])
-            for replica in replicas:
-                family.add_metric([str(replica.partition)], float(read(replica)))
+            family = GaugeMetricFamily(f"kestrel_{name}", meaning)
+            family.samples = [Sample(family.name, _labels(each.partition), float(read(each))) for each in replicas]
             yield family
+    logs = GaugeMetricFamily("kestrel_partition_logs", "How many logs take its impressions.", labels=["partition"])
+    for home in (each.partition for each in led if not is_stripe(each.partition)):
+        logs.add_metric([str(home)], len(layouts.get(home, Layout()).stripes) or 1)
+    yield logs
+
+
+def _labels(log: int) -> dict[str, str]:
+    return {"partition": str(home_of(log)), "stripe": str(log)} if is_stripe(log) else {"partition": str(log)}

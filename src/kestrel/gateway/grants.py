@@ -2,7 +2,7 @@
 
 from kestrel.http.tokens import Kind
 
-_COUNTS = ("GET /v1/counts", "GET /v1/advertisers", "GET /v1/epoch-notes", "POST /v1/audit")
+_COUNTS = ("GET /v1/counts", "GET /v1/views", "GET /v1/advertisers", "GET /v1/epoch-notes", "POST /v1/audit")
 _FRAUD = ("GET /v1/log", "GET /v1/breakdown", "GET /v1/epochs", "POST /v1/epochs")
 _RATES = ("PUT /v1/advertisers/{advertiser}/rates", "PATCH /v1/advertisers/{advertiser}/rates")
 GRANTS = {

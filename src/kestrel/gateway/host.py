@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.restore import RestoreLock
     from kestrel.cluster.view import ClusterView
     from kestrel.control.agent import Control
+    from kestrel.control.effort import Efforts
     from kestrel.control.pulse import Pulse
     from kestrel.files.files import Files
     from kestrel.http.api import Api
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
     from kestrel.net.rpc import Network
     from kestrel.overload import Overload
     from kestrel.partition.partition import Partition
+    from kestrel.partition.replication import Replication
     from kestrel.storage.wal import Wal
 
 T = TypeVar("T")
@@ -36,8 +38,10 @@ class Host(Protocol):
     network: Network
     leaders: Leaders
     overload: Overload
+    efforts: Efforts
     wal: Wal
     partitions: dict[int, Partition]
+    replication: Replication
     control: Control
     pulse: Pulse
     files: Files

@@ -177,6 +177,11 @@ OPERATIONS = {
     "POST /v1/epochs/{epoch}/resume": Operation("Resume a replay", ref("Epoch")),
     "POST /v1/epochs/{epoch}/cancel": Operation("Cancel an epoch before its activation", ref("Epoch")),
     "POST /v1/epochs/{epoch}/accept": Operation("Bill the events that its rules could not judge", ref("Epoch")),
+    "GET /v1/views": Operation(
+        "List an advertiser's views, once for each stretch of minutes that defines one alike",
+        record(views=array(record({"from": TIME, "to": nullable(TIME)}, name=TEXT, fields=array(TEXT)))),
+        optional={"advertiser": NAME},
+    ),
     "GET /v1/epoch-notes": Operation(
         "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME, "campaigns": FLAG}
     ),
@@ -253,6 +258,7 @@ OPERATIONS = {
         record(
             lateness=TEXT,
             retention=TEXT,
+            counts_retention=TEXT,
             types=array(TEXT),
             version=COUNT,
             changes=array(record(at=TIME, by=nullable(AUTHOR), before=mapping(TEXT), after=mapping(TEXT))),
@@ -263,7 +269,8 @@ OPERATIONS = {
         record(
             before=mapping(TEXT),
             after=mapping(TEXT),
-            floor=TIME,
+            floor=said(TIME, "Counts are kept from here on."),
+            raw_floor=said(TIME, "Raw records are kept from here on."),
             loss=nullable(record(files=COUNT, bytes=COUNT, events=COUNT, unbilled=array(TEXT))),
             held_back=array(COUNT),
             types=array(TEXT),
@@ -276,6 +283,7 @@ OPERATIONS = {
             {
                 "lateness": TEXT,
                 "retention": TEXT,
+                "counts_retention": TEXT,
                 "dry_run": FLAG,
                 "cut": FLAG,
                 "accept_loss": FLAG,

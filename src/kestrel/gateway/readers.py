@@ -14,9 +14,10 @@ from functools import partial
 
 from kestrel import limits, resources
 from kestrel.cluster.config import Role
-from kestrel.gateway.briefing import Briefing, Report, Setup
+from kestrel.gateway.briefing import BRIEF_EVERY_S, Briefing, Report, Setup
 from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
+from kestrel.gateway.strain import Strain
 from kestrel.gateway.supervisor import Supervisor
 from kestrel.http.core_wait import CoreWait
 from kestrel.http.preconditions import Delay
@@ -25,6 +26,7 @@ from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch, usable_descriptors
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
 from kestrel.serving.reads import Reads
+from kestrel.times import until_tick
 
 STREAMS_EACH = 700
 """A process writes to all its streams at the same moment, so their number sets the last one's delay."""
@@ -36,7 +38,7 @@ STREAMS_NICENESS, POLLS_NICENESS = 2, 10
 _CACHE_BYTES = 128 * limits.MIB
 _SHEDDING_PER_S = 500
 """Reads that the node answers itself don't yield to events through the scheduler, so it keeps fewer."""
-_REVIEW_S = 10.0
+_BRIEFINGS_IN_REVIEW = 20
 
 
 class Readers:
@@ -44,6 +46,7 @@ class Readers:
         self._node, self._server = node, server
         self._reads = Reads(node, _CACHE_BYTES, _SHEDDING_PER_S)
         self._reads.install(server.api)
+        self._strain = Strain(resources.runnable_s(), time.monotonic())
         server.polls = KnownPolls(self._reads, SocketBatch(server))
         server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, False, endless=(STREAMS,))
         core = CoreWait(resources.waited_s, time.monotonic())
@@ -72,13 +75,24 @@ class Readers:
             samples=[sample for report in reports for sample in report.samples],
         )
 
+    def strain(self) -> float:
+        return self._reads.rounds.strain
+
+    def make_room(self) -> None:
+        """Events are waiting for the CPU, so readers give way at once."""
+        if self.strain() < 1:
+            self._reads.rounds.strain = self._strain.saturate()
+            self.brief()
+
     async def run(self) -> None:
         try:
-            while True:
-                await asyncio.sleep(_REVIEW_S)
-                for pool in self._streaming, self._polling:
-                    pool.stop_unused(time.monotonic())
-                self.brief()
+            for count in itertools.count(1):
+                await asyncio.sleep(until_tick(BRIEF_EVERY_S))
+                self._reads.rounds.strain = self._strain.update(resources.runnable_s(), time.monotonic())
+                if count % _BRIEFINGS_IN_REVIEW == 0:
+                    for pool in self._streaming, self._polling:
+                        pool.stop_unused(time.monotonic())
+                    self.brief()
         finally:
             for task in self._tasks.values():
                 task.cancel()
@@ -102,7 +116,9 @@ class Readers:
             level, pem = logging.getLogger().level, self._node.certificates.content if self._node.certificates else None
             return Setup(name, level, query_names, config.tls, config.advertise, niceness, origin, pem)
 
-        process = Supervisor("kestrel.gateway.serving_process", setup, self._briefing, self._server.adopt)
+        process = Supervisor(
+            "kestrel.gateway.serving_process", setup, self._briefing, self._server.adopt, self._server.relay
+        )
         self._tasks[process] = self._node.spawn(process.run())
         return process
 
@@ -116,9 +132,8 @@ class Readers:
         takes_polls = process in (self._polling.processes or self._streaming.processes)
         advice = self._server.avoided, self._node.overload.level, takes_polls, self._node.pulse.clock_bounds
         routes, is_stale = list(view.routes.values()), self._node.keyring.is_stale()
-        return Briefing(
-            view.settings, routes, addresses, secrets, view.revoked, *advice, has_old_secrets=is_stale, level=view.level
-        )
+        shared = view.settings, routes, addresses, secrets, view.revoked
+        return Briefing(*shared, *advice, has_old_secrets=is_stale, level=view.level, strain=self.strain())
 
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:
         first = self._streaming.processes[0]

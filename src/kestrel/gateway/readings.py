@@ -10,9 +10,8 @@ def readings(node: Host) -> list[tuple[str, str, float]]:
     """(name, meaning, value). Names that end in `_total` only rise."""
     wal, files, peers = node.wal, node.files, node.network.counters
     expires = node.certificates.expires if node.certificates else 0
-    takeovers = sum(partition.replica.takeovers for partition in node.partitions.values())
     return [
-        ("takeovers", "How often its present replicas have replaced a silent leader.", takeovers),
+        ("takeovers", "How often its replicas have replaced a silent leader.", node.replication.takeovers),
         ("certificate_expiry_timestamp_seconds", "When its certificate or authority ends. 0 without TLS.", expires),
         ("log_bytes", "The size of the log's files.", wal.size),
         ("log_unsynced_bytes", "Log that is so far only in memory.", wal.unsynced_bytes),

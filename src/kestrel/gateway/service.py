@@ -6,11 +6,13 @@ import asyncio
 import contextlib
 import os
 import shutil
+import time
 from collections.abc import Iterator
 from itertools import starmap
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
+from kestrel import resources
 from kestrel.cluster.acknowledged import Acknowledged
 from kestrel.cluster.changes import added_types
 from kestrel.cluster.config import Role
@@ -38,6 +40,7 @@ from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
+_SLOW_SAVING_S = 0.4
 _LIVE = json_response({"live": True})
 _READY = json_response({"ready": True})
 
@@ -52,7 +55,7 @@ class Front:
         self._node = node
         api = node.api or Api()
         self.server = Server(api, node.certificates.server_context() if node.certificates else None)
-        self.server.is_overloaded = lambda: node.overload.standing or node.overload.level > Level.NONE
+        self.server.is_overloaded = self._is_overloaded
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
@@ -76,15 +79,23 @@ class Front:
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
         spreading = Spreading(view, node.leaders)
-        context = context._replace(logs=spreading.logs, note_refusal=spreading.note_refusal)
+        context = context._replace(
+            logs=spreading.logs,
+            take_refused=spreading.take_refused,
+            note_offer=node.efforts.note_offer,
+            level=lambda: view.level,
+        )
         self._ingest = Ingest(
             node,
             context,
             SocketBatch(server),
             lambda: len(server.connections) - server.streams,
             trip_s=self._longest_trip_s,
+            waited_s=resources.waited_s,
         )
-        server.arrivals.has_room = self._ingest.has_room
+        spreading.serve(self._ingest)
+        self._ingest.strain, self._ingest.on_backlog = self._readers.strain, self._readers.make_room
+        server.newcomers.is_behind = self._is_behind
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)
@@ -109,13 +120,24 @@ class Front:
                 tasks.create_task(self._node.rejections.run())
                 tasks.create_task(self._acknowledged.run())
                 tasks.create_task(self._stated_clocks.run())
-                tasks.create_task(Balance(self._node.network, self._peers, self.server).run())
+                tasks.create_task(Balance(self._node.network, self._peers, self.server, self._leads).run())
             if self._readers is not None:
                 tasks.create_task(self._readers.run())
+
+    def _is_overloaded(self) -> bool:
+        overload, is_refusing = self._node.overload, self._ingest and self._ingest.bulk.is_overloaded(time.monotonic())
+        return overload.standing or overload.level >= Level.READS or bool(is_refusing)
+
+    def _is_behind(self) -> bool:
+        saving_s = self._ingest.saving_s() if self._ingest else 0.0
+        return saving_s > _SLOW_SAVING_S and (self._node.overload.standing or self._node.overload.level > Level.NONE)
 
     def _longest_trip_s(self) -> float:
         view = self._node.view
         return max(map(view.trip_s, {route.leader for route in view.routes.values() if route.leader}), default=0.0)
+
+    def _leads(self) -> bool:
+        return any(partition.leading for partition in self._node.partitions.values())
 
     def _peers(self) -> list[str]:
         """The gateways that hold replicas too. Only those differ much in their work."""
@@ -125,7 +147,7 @@ class Front:
         node, server = self._node, self.server
         serving = self._readers.report if self._readers else Report()
         yield from with_totals(serving.samples)
-        yield from from_report(node.report())
+        yield from from_report(node.report(), node.view.layouts)
         yield from starmap(reading, readings(node))
         with contextlib.suppress(OSError):
             disk = shutil.disk_usage(node.config.dir)

@@ -17,6 +17,7 @@ from kestrel.gateway.grants import GRANTS
 from kestrel.gateway.serving_metrics import running_totals
 from kestrel.http.api import Api
 from kestrel.http.handover import Handover
+from kestrel.http.outbox import Outbox
 from kestrel.http.server import Server
 from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
@@ -27,8 +28,9 @@ from kestrel.net.admission import Origin
 from kestrel.net.certificates import Certificates
 from kestrel.net.connection import HANDSHAKE_S
 from kestrel.net.rpc import Network
-from kestrel.serving.known import POLLS, STREAMS, KnownPolls
+from kestrel.serving.known import POLLS, STREAMS, KnownPolls, reader_of
 from kestrel.serving.reads import Reads
+from kestrel.timeline.stripes import is_stripe
 
 T = TypeVar("T")
 
@@ -52,6 +54,8 @@ class BriefedView:
         self.keyring.replace(briefing.secrets)
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked
+        for ended in filter(is_stripe, self.routes.keys() - {route.partition for route in briefing.routes}):
+            del self.routes[ended]
         for route in briefing.routes:
             self.learn(route)
 
@@ -66,7 +70,9 @@ class BriefedView:
 
 
 class ServingProcess:
-    def __init__(self, setup: Setup, first: Briefing, end: socket.socket, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, setup: Setup, first: Briefing, end: socket.socket, channel: socket.socket, tasks: asyncio.TaskGroup
+    ) -> None:
         self._tasks = tasks
         self.origin, self.view = setup.origin, BriefedView(first)
         certificates = setup.tls and Certificates(setup.tls, setup.host, setup.pem)
@@ -86,7 +92,9 @@ class ServingProcess:
         self._answered = POLLS, STREAMS
         server = self._server
         server.polls, server.is_relayed = self._polls, setup.tls is not None
+        server.outbox = Outbox(channel) if server.is_relayed else None
         server.mover = Mover(lambda data: not data.startswith(self._answered), self._handover.send, only_reads=True)
+        server.reader_of = reader_of
         self.view.keyring.on_change(server.review_tokens)
         if certificates:
             self.spawn(certificates.run())
@@ -112,7 +120,7 @@ class ServingProcess:
         server = self._server
         server.informed_until = time.monotonic() + TRUSTED_S
         server.avoid(briefing.avoided)
-        self._reads.rounds.machine = briefing.overload
+        self._reads.rounds.machine, self._reads.rounds.strain = briefing.overload, briefing.strain
         if briefing.revoked is not None:
             server.enforce_revocations()
         self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS

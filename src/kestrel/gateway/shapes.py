@@ -62,9 +62,9 @@ _GIVEN_NAME = said({"anyOf": [NAME, INTEGER]}, f"1 to {limits.NAME_BYTES} bytes.
 AUTHOR = record(id=TEXT, name=TEXT)
 _MONEY: Schema = {"type": "string", "pattern": r"^-?\d+(\.\d+)?$"}
 _RANGE = {"from": TIME, "to": TIME}
-_EVENTS = record(impressions=COUNT, clicks=COUNT)
-_RESTATED = {"before": _EVENTS, "after": _EVENTS}
 _TYPES = {"types": mapping(ref("TypeUsage"))}
+_EVENTS = record(optional=_TYPES, impressions=COUNT, clicks=COUNT)
+_RESTATED = dict.fromkeys(("before", "after"), _EVENTS)
 _PRICES = {"prices": mapping(ref("TypePrice"))}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
 _PRICED_LINE = record(
@@ -140,6 +140,7 @@ SCHEMAS: dict[str, Schema] = {
         cursor=said(COUNT, "Pass it as `after`."),
         exact_until=TIME,
         floor=said(TIME, "Counts before this have expired."),
+        raw_floor=said(TIME, "Raw records before this have expired, so replays, audits and breakdowns begin here."),
         windows=array(ref("Window")),
     ),
     "Breakdown": record(
@@ -193,7 +194,7 @@ SCHEMAS: dict[str, Schema] = {
     "Preview": record(
         total=record(optional=_TYPES, impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)),
         rules=array(record(rule=TEXT, history=nullable(_EVENTS), current=_EVENTS, in_force=_EVENTS)),
-        current=record({"from": TIME}, impressions=COUNT, clicks=COUNT),
+        current=record({"from": TIME}, _TYPES, impressions=COUNT, clicks=COUNT),
         advertisers_affected=COUNT,
         advertisers=array(
             record(

@@ -16,6 +16,7 @@ from kestrel.gateway.briefing import BRIEF_EVERY_S, Briefing, Line, Report, Setu
 from kestrel.http import handover
 from kestrel.http.handover import Adopt, Handover
 from kestrel.http.preconditions import NO_DELAY, Delay
+from kestrel.http.relay import Relay
 from kestrel.python import end_child, python_module, start_child
 from kestrel.times import until_tick
 from kestrel.workers.liveness import signs_of_life
@@ -33,7 +34,12 @@ _KILLED = "was killed, or hung"
 
 class Supervisor:
     def __init__(
-        self, module: str, setup: Callable[[], Setup], briefing: Callable[[Supervisor], Briefing], adopt: Adopt
+        self,
+        module: str,
+        setup: Callable[[], Setup],
+        briefing: Callable[[Supervisor], Briefing],
+        adopt: Adopt,
+        relay: Relay | None = None,
     ) -> None:
         """Raises `OSError` if there is no descriptor to spare."""
         self.name, self._module, self._setup, self._briefing = setup().name, module, setup, briefing
@@ -42,8 +48,13 @@ class Supervisor:
         self.is_ready, self._accepts = False, True
         self._sent = 0
         # The node holds both ends, so connections that are on their way outlive a process that dies.
-        ours, self._theirs = handover.pair()
-        self._handover = Handover(ours, adopt)
+        with contextlib.ExitStack() as cleanup:
+            ours, self._theirs = map(cleanup.enter_context, handover.pair())
+            channel, self._their_channel = map(cleanup.enter_context, handover.pair())
+            self._handover = cleanup.enter_context(contextlib.closing(Handover(ours, adopt)))
+            if relay is not None:
+                cleanup.enter_context(relay.reading(channel))
+            self._cleanup = cleanup.pop_all()
         self._line: Line[Report] | None = None
         self._revoked = -1
         self._briefed: Briefing | None = None
@@ -88,15 +99,14 @@ class Supervisor:
                     self._stand_in()
                     await asyncio.sleep(pause_s)
         finally:
-            self._handover.close()
-            self._theirs.close()
+            self._cleanup.close()
 
     async def _run_child(self) -> str:
         with contextlib.ExitStack() as cleanup:
             ours, theirs = socket.socketpair()
             cleanup.enter_context(ours)
             with theirs:
-                descriptors = [theirs.fileno(), self._theirs.fileno()]
+                descriptors = [theirs.fileno(), self._theirs.fileno(), self._their_channel.fileno()]
                 child = start_child(python_module(self._module, *map(str, descriptors)), descriptors)
             cleanup.callback(end_child, child)
             line = Line(Report, self._hear, (lost := asyncio.Event()).set)

@@ -12,7 +12,7 @@ class Socket:
     """`read_requests` and `write_answers` pass everything through it. `send` does not."""
     descriptor: int
     unwanted_bytes: int
-    """So much input is to be dropped. Under TLS that is left to the caller."""
+    """So much input is to be dropped. Never set it under TLS."""
     reads_only_head: bool
     """Reads are short, since the next body is likely to be long, and may have to wait."""
     waiting: bool
@@ -40,8 +40,10 @@ def read_requests(
     There, None stands for an error.
     """
 
-def write_answers(exchanges: list[Any], answers: list[bytes], /) -> list[tuple[int, bytes | None]]:
+def write_answers(
+    exchanges: list[Any], answers: list[bytes], deadline: float = ..., /
+) -> list[tuple[int, bytes | None]]:
     """Sends to each `Socket`. Returns the index of each answer that was not wholly sent, with the bytes that are left.
 
-    None in their place says that the answer was not tried.
+    None in their place says that the answer was not tried. Nothing is sent once `uptime` has passed the deadline.
     """

@@ -47,6 +47,9 @@ class Exchange(Protocol):
     def has_left(self) -> bool:
         """Whether its client has closed the connection, or only finished sending, which looks the same."""
 
+    def turn_away(self) -> None:
+        """Under TLS, its answer ends the connection, and its sender's next handshake waits behind all others."""
+
 
 class Upload(Protocol):
     """A direct request with a long body, which stays unread until it may `proceed`."""

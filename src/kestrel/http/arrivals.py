@@ -21,8 +21,6 @@ _REFUSING_S = 4 * TARGET_S
 """Refusals have a deadline, so up to this they get as long as all else took."""
 _BRISK_S = 0.1
 """Refusals begin earlier by as much as an iteration of the loop takes beyond this."""
-_HELD_S = REFUSE_AFTER_S / 2
-"""Requests that are held back come in bursts, which take a starved node the rest of the second to refuse."""
 _CROWD, _PACED_SHARE = 100, 0.25
 _MOSTLY_GONE = 5000
 """In so long a line the oldest have left, and hold descriptors."""
@@ -68,12 +66,20 @@ class Line:
         return len(self.light) + len(self.heavy)
 
     def add(self, arrival: Arrival, now: float) -> None:
+        bisect.insort(self.heavy if self.count(arrival.client, now) else self.light, arrival, key=_AT)
+
+    def count(self, client: Hashable, now: float) -> bool:
+        """Notes an arrival, and returns whether its client is heavy."""
         if now > self._halve_at:
             is_recent = now < self._halve_at + 2 * _HALVING_S
             self._counts = {each: count // 2 for each, count in self._counts.items() if count > 1 and is_recent}
             self._halve_at = now + _HALVING_S
-        self._counts[arrival.client] = count = self._counts.get(arrival.client, 0) + 1
-        bisect.insort(self.heavy if count > _LIGHT_COUNT else self.light, arrival, key=_AT)
+        self._counts[client] = count = self._counts.get(client, 0) + 1
+        return count > _LIGHT_COUNT
+
+    def make_heavy(self, client: Hashable) -> None:
+        """For the next 8 s, which outlasts a sender's time-out."""
+        self._counts[client] = _LIGHT_COUNT << 16
 
     def is_heavy(self, client: Hashable) -> bool:
         return self._counts.get(client, 0) > _LIGHT_COUNT
@@ -84,12 +90,9 @@ class Line:
         queue = self.light if self.light or only_light else self.heavy
         return queue.pop() if queue else None
 
-    def oldest_at(self) -> float:
-        return min(self.light[0].at if self.light else math.inf, self.heavy[0].at if self.heavy else math.inf)
-
-    def pop_older(self, moment: float, if_heavy: float = -math.inf) -> Arrival | None:
-        for queue, before in (self.light, moment), (self.heavy, max(moment, if_heavy)):
-            if queue and queue[0].at < before:
+    def pop_older(self, moment: float) -> Arrival | None:
+        for queue in self.light, self.heavy:
+            if queue and queue[0].at < moment:
                 return queue.pop(0)
         return None
 
@@ -99,10 +102,10 @@ class Arrivals:
         self._clock, self._call_later = clock, call_later
         self._writes, self._patient = Line(), Line()
         """They take turns, so that no crowd can shut the others out."""
+        self._readers = Line()
+        """Only counts."""
         self._refused_at = -math.inf
         self._share, self._planned, self._count = Share(), False, 0
-        self.has_room: Callable[[], bool] = lambda: True
-        """For a heavy client's write. A crowd of them would swamp the node before their lateness showed."""
         self.is_starved: Callable[[], bool] = lambda: False
         """Whether the processes that would serve a crowd of readers take the core that this one needs."""
 
@@ -112,9 +115,9 @@ class Arrivals:
     def paces_readers(self) -> bool:
         return len(self._patient.heavy) > _CROWD and self.is_starved()
 
-    def wait_s(self) -> float:
-        """Of the oldest that can be refused."""
-        return max(0.0, self._clock() - self._writes.oldest_at())
+    def count_read(self, reader: Hashable) -> bool:
+        """Returns whether that reader is heavy."""
+        return self._readers.count(reader, self._clock())
 
     def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
         """A patient one is never refused."""
@@ -133,7 +136,7 @@ class Arrivals:
         slice_s, has_more = self._share.slice_s(began := clock()), True
         is_paced = self.paces_readers()
         while has_more:
-            has_more = self._take(self._writes.pop_newest(not self.has_room()))
+            has_more = self._take(self._writes.pop_newest())
             has_more |= self._take(self._patient.pop_newest(is_paced))
             if clock() >= began + slice_s:
                 break
@@ -143,20 +146,16 @@ class Arrivals:
             # A read needs the rest of its time to be refused by its handler.
             early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
             self._take_overdue(self._patient, reading_s, REFUSE_AFTER_S / 2, False)
-            is_full = bool(self._writes.heavy) and not self.has_room()
-            self._take_overdue(self._writes, urgent_s, REFUSE_AFTER_S - early_s, True, is_full)
+            self._take_overdue(self._writes, urgent_s, REFUSE_AFTER_S - early_s, True)
             self._refused_at = clock()
         self._share.rested_at = clock()
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _take_overdue(
-        self, line: Line, slice_s: float, patience_s: float, refusing: bool, is_full: bool = False
-    ) -> None:
+    def _take_overdue(self, line: Line, slice_s: float, patience_s: float, refusing: bool) -> None:
         until = self._clock() + slice_s
         while (now := self._clock()) < until:
-            moments = now - patience_s, now - _HELD_S if is_full else -math.inf
-            if not self._take(line.pop_older(*moments), refusing):
+            if not self._take(line.pop_older(now - patience_s), refusing):
                 break
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:

@@ -26,6 +26,7 @@ from kestrel.http.head import (
     has_body,
     head_too_large,
     is_encoded,
+    is_familiar,
     repeated_length,
     template_of,
     without_upgrade,
@@ -44,10 +45,9 @@ _FRAMING_ALLOWANCE = limits.HEADER_BYTES
 READS_BEFORE_MOVING = 8
 """After a sender's request. A move costs the node more than several polls do, and would put events behind readers."""
 _MOVE_AGAIN_S = 0.02
-_DECRYPTED_IN_VAIN_BYTES = 4 * limits.MIB
-"""To skip more of a refused body costs several handshakes, so its connection is closed instead."""
-_UNREAD_AFTER_REFUSAL_S = 0.7
-"""Under TLS, so that a sender which ignores `Retry-After` can't have its bodies decrypted as often as it likes."""
+_LAST_REFUSAL_S = 0.6
+"""An older read waits its turn, since under TLS its 429 might take over a second."""
+_IN_RELAY_S = 0.1
 _HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
 
@@ -100,12 +100,14 @@ class Connection(Input):
         self._batch: SocketBatch | None = None
         """The one to join between requests."""
         self._welcome = True
+        self._is_established = has_queued
+        """It has had its turn or outlived a sweep, so skipping the parser can't let a storm of connections in."""
         self._reparse = b""
         self._must_continue = False
         self._framing_bytes = self._reserved_bytes = self._received_bytes = 0
         self._started_at: float | None = None
         """When the unfinished request began."""
-        self._grew_at = 0.0
+        self._grew_at, self.reads_only_head = 0.0, True
 
     def begin(self, first: bytes, delay: Delay) -> None:
         if delay.waited_s:
@@ -136,27 +138,26 @@ class Connection(Input):
             self.close()
         elif not data:
             self._ended = True
-        elif self.out.phase is not OPEN or (self.unwanted_bytes and not (data := self._without_unwanted(data))):
+        elif self.out.phase is not OPEN:
             pass
         elif mover is not None and mover.only_reads:
             self._unread_since = self._unread_since if self._unread else self._arrived()
             self._unread += data
-        elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data, self._arrived())):
+        elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data)):
             self._take(data)
 
-    def _without_unwanted(self, data: bytes) -> bytes:
-        """Under TLS, even a refused body must be decrypted. Otherwise the kernel drops it."""
-        count = min(len(data), self.unwanted_bytes)
-        self.unwanted_bytes -= count
-        return data[count:]
-
-    def _arrived(self) -> tuple[float, float]:
+    def _arrived(self, waited_s: float = 0.0) -> tuple[float, float]:
         """As `Stalls.date`, for the input that was just read, and with its delay in other processes."""
-        arrived, stalled_s = self._server.stalls.date(0.0, is_exact=False)
+        arrived, stalled_s = self._server.stalls.date(waited_s, is_exact=False)
         return arrived - self.delay.waited_s, stalled_s - self.delay.stalled_s
 
     def on_congestion(self, congested: bool) -> None:
         self.out.set_congested(congested)
+
+    def end_output(self) -> None:
+        """The kernel then drops what the client still sends, without a copy."""
+        super().end_output()
+        self.tls, self.unwanted_bytes = None, limits.BODY_BYTES
 
     def on_closed(self) -> None:
         self._server.connections.discard(self)
@@ -200,6 +201,11 @@ class Connection(Input):
     def pause_reading(self) -> None:
         """Nothing is read while it is `waiting`."""
 
+    def turn_away(self) -> None:
+        if self.tls is not None and not self.closed:
+            self._turn_away()
+            self.advise(leave=True)
+
     def delegate(self, endpoint: Endpoint, request: Request) -> None:
         if not self.closed:
             self.waiting = False
@@ -218,7 +224,8 @@ class Connection(Input):
         self._reads_to_stay -= 1
         return self._reads_to_stay < 0 or data.startswith(mover.endless)
 
-    def _move(self, mover: Mover, data: bytes, since: tuple[float, float]) -> bool:
+    def _move(self, mover: Mover, data: bytes, since: tuple[float, float] | None = None) -> bool:
+        since = since or self._arrived(self.waited_s() if self.tls and self.delay is NO_DELAY else 0.0)
         self.read_with(None)
         delay = Delay(time.monotonic() - since[0], self._server.stalls.total_s() - since[1])
         if self.unsent_bytes:
@@ -260,13 +267,42 @@ class Connection(Input):
         self.waiting, has_queued, self._has_queued = True, self._has_queued, False
         if is_known and self._take_poll(data):
             self.waiting = False
-        elif self._template is not None and self._hold_unparsed(self._template, data):
+        elif self._hold_unparsed(self._template, data) if self._template else is_new and self._join_unparsed(data):
             pass
         elif is_new and not has_queued:
-            take = partial(self._try, self._take_arrival, data)
-            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
+            if is_read and (reader := self._server.reader_of(data)) and self._server.arrivals.count_read(reader):
+                age_s = self.age_s() + _IN_RELAY_S * self.is_relayed
+                self._server.newcomers.add(partial(self._try, self._take_heavy_read, data), age_s, reader)
+            else:
+                self._queue(data, is_read)
         else:
             self._parse(data)
+
+    def _join_unparsed(self, data: bytes) -> bool:
+        """Joins a batch with this request, if another connection of its client has just done so with the same head."""
+        if data.startswith(b"GET ") or not (self._is_established and self._welcome and self.out.is_plain):
+            return False
+        found = self._server.accepted_heads.find(Sender(address_of(self.raw), self._number), data)
+        if found is None or not self._server.api.is_valid(found[1].request.token):
+            return False
+        self._template, self.head, body = found
+        direct = cast(Direct, self.head.endpoint.direct)
+        self.form, self._batch, self._reads_to_stay = self.head.form, direct.batch, READS_BEFORE_MOVING
+        self.waiting = self.reads_only_head = False
+        self.settle()
+        self.waiting = self.used = True
+        direct.handle(self, body)
+        return True
+
+    def _queue(self, data: bytes, is_read: bool) -> None:
+        take = partial(self._try, self._take_arrival, data)
+        self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
+
+    def _take_heavy_read(self, data: bytes, refusing: bool) -> None:
+        if refusing and self.age_s() + _IN_RELAY_S * self.is_relayed > _LAST_REFUSAL_S:
+            self._queue(data, is_read=True)
+        else:
+            self._take_arrival(data, refusing)
 
     def _hold_unparsed(self, template: Template, data: bytes) -> bool:
         """A long body behind the client's usual head is parsed only if it is admitted, so that refusals are cheap."""
@@ -286,20 +322,21 @@ class Connection(Input):
             self._parse(data)
             return
         self._drop_body()
-        self.unwanted_bytes, self.waiting, self.used = rest, False, True
-        if self._is_too_dear_to_skip(rest):
-            self.out.refuse(refusal, keep_alive=False, head_only=False)
-        else:
+        self.waiting, self.used = False, True
+        if self.tls is None:
+            self.unwanted_bytes = rest
             self.write(self._server.wire.refusal(refusal, keep_alive=True))
-            if self.tls is not None:
-                self.waiting = True
-                asyncio.get_running_loop().call_later(_UNREAD_AFTER_REFUSAL_S, self._try, self._read_again)
+        else:
+            self._turn_away()
+            self.out.refuse(refusal, keep_alive=False, head_only=False)
 
-    def _read_again(self) -> None:
-        self.waiting = False
+    def _turn_away(self) -> None:
+        """Under TLS a refused body could only be skipped by decrypting it, as often as its sender likes.
 
-    def _is_too_dear_to_skip(self, rest: int) -> bool:
-        return self.tls is not None and rest > _DECRYPTED_IN_VAIN_BYTES
+        So the connection ends. The sender then waits for a handshake, and those have a bounded share of the time.
+        """
+        self._welcome = False
+        self._server.note_turned_away(address_of(self.raw))
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
@@ -351,12 +388,14 @@ class Connection(Input):
         if (head := self._head) and (direct := head.endpoint.direct) and not self._must_continue:
             self.head, self.form, self._template = head, head.form, template_of(head, self._opening)
             if (
-                last is not None
-                and last == self._template
+                self._template is not None
+                and (is_familiar(self._template) or last == self._template)
                 and head.length <= SMALL_BYTES
                 and direct.may_batch(head.request)
             ):
                 self._batch = direct.batch
+                if self._welcome and parser.should_keep_alive():
+                    self._server.accepted_heads.add(self._template, head)
         self._whole, self._opening = self._opening, b""
         self._target.clear()
         self._fields.clear()
@@ -426,6 +465,7 @@ class Connection(Input):
             self._leave_batch()
 
     def check_time(self, now: float) -> None:
+        self._is_established = True
         if self.used or self.waiting:
             self.used = False
             self.out.note_activity(now)
@@ -455,7 +495,7 @@ class Connection(Input):
             self._welcome = False  # There is no telling where the next request would begin.
         try:
             if self._refusing:
-                metrics.SHED_REQUESTS.labels("crowd").inc()
+                (metrics.REFUSED_READS if method == b"GET" else metrics.SHED_REQUESTS.labels("crowd")).inc()
                 raise Overloaded("new requests are coming faster than this gateway can read them; try again")
             if time.monotonic() > self._server.informed_until:
                 raise Unavailable("this gateway's node has stopped answering; use another")
@@ -516,9 +556,10 @@ class Connection(Input):
     def _skip_body(self, error: KestrelError) -> None:
         """The rest of a refused body is dropped unparsed, if its length is known. A new parser begins behind it."""
         head = cast(Head, self._head)
-        self._welcome &= not self._is_too_dear_to_skip(rest := head.length - self._received_bytes)
+        if (rest := head.length - self._received_bytes) > 0 and self.tls is not None:
+            self._turn_away()
         self._refuse(error, head.request.method == "HEAD")
-        if not self.is_relayed and not self._unread and rest > 0:
+        if self._welcome and not self.is_relayed and not self._unread and rest > 0:
             self.unwanted_bytes, self._parser = rest, httptools.HttpRequestParser(self)
             self.on_message_complete()
 

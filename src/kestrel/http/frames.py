@@ -20,8 +20,39 @@ def undated(content: bytes) -> bytes:
     return _HEADER.pack(math.inf, len(content)) + content
 
 
+def lasting(frame: bytes, until: float) -> bytes | None:
+    """The content of one whole frame, if it may still be sent at that time."""
+    return frame[_HEADER.size :] if _HEADER.unpack_from(frame)[0] >= until else None
+
+
 class Outdated(Exception):
     """A frame is past its time."""
+
+
+class Merger:
+    """Puts frames that took the shared channel back among the bytes of the connection's own socket."""
+
+    __slots__ = ("_early", "_read_bytes")
+
+    def __init__(self) -> None:
+        self._read_bytes, self._early = 0, list[tuple[int, bytes]]()
+
+    def shared(self, after_bytes: int, frame: bytes) -> bytes:
+        """Returns the frame if it is next, and else nothing."""
+        if after_bytes == self._read_bytes:
+            return frame
+        self._early.append((after_bytes, frame))
+        return b""
+
+    def own(self, data: bytes) -> bytes:
+        """Call `shared` first, for all that the channel had when this was read."""
+        start, pieces, at = self._read_bytes, list[bytes](), 0
+        self._read_bytes += len(data)
+        while self._early and self._early[0][0] <= self._read_bytes:
+            after_bytes, frame = self._early.pop(0)
+            pieces += data[at : after_bytes - start], frame
+            at = after_bytes - start
+        return b"".join([*pieces, data[at:]]) if pieces else data
 
 
 class FrameReader:
@@ -32,6 +63,10 @@ class FrameReader:
 
     def content(self, data: bytes, now: float) -> bytes:
         """Takes the next bytes, which may be cut anywhere, and returns them without their headers."""
+        if not (self._header or self._left) and len(data) >= _HEADER.size:
+            deadline, size = _HEADER.unpack_from(data)
+            if _HEADER.size + size == len(data) and deadline >= now:  # The usual case, which needs no loop.
+                return data[_HEADER.size :]
         data, self._header = self._header + data, b""
         at = self._left
         pieces = [data[:at]] if at else []

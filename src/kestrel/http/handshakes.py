@@ -16,17 +16,21 @@ from functools import partial
 
 from kestrel import limits
 from kestrel.http.arrivals import Arrival, Line
+from kestrel.http.key_exchange import KeyExchange
 from kestrel.http.sockets import address_of, has_hung_up, waited_s
 from kestrel.http.tls import Session, prepare
 from kestrel.overload import TARGET_S
 
-SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 10
+SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 20
 """Of the time that passes. So a node that must also wait for a core makes fewer handshakes."""
+BURST_S = 1.0
+"""So much can be saved up, so that a gateway's senders can all reconnect even while it is overloaded."""
 _SLICE_S = TARGET_S / 2
-_LONGEST_REST_S = 0.5
-"""After one slice. A slice that would need more held a pause of the process."""
 _PATIENT_S = 4.0
 """Those that are still there after this long get every other turn, so that a stream of newcomers can't starve them."""
+_CROWD, _CROWDED_S = 16, 3.0
+_RETRY_BYTES = 128
+"""So short an answer only asks for another hello, which is the dear one and must wait its turn again."""
 _READ_BYTES = 16 * limits.KIB
 
 Adopt = Callable[[socket.socket, bytes, Session], None]
@@ -37,7 +41,9 @@ Adopt = Callable[[socket.socket, bytes, Session], None]
 class _Handshake:
     client: socket.socket
     deadline: float
+    context: ssl.SSLContext | None = None
     session: Session | None = None
+    cpu_s: float = 0.0
     unsent: bytes = b""
     is_answered: bool = False
     """The dear part is done, and its client may already be waiting for a request's answer."""
@@ -51,13 +57,15 @@ class Handshakes:
     """
 
     def __init__(self, context: ssl.SSLContext, adopt: Adopt, is_overloaded: Callable[[], bool]) -> None:
-        prepare(context)
-        self._context, self._adopt, self._is_overloaded = context, adopt, is_overloaded
+        self._key_exchange, self._adopt, self._is_overloaded = KeyExchange(context), adopt, is_overloaded
+        for each in self._key_exchange.costs_s:
+            prepare(each)
+        self._crowded_until = 0.0
         self._all: set[_Handshake] = set()
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
         self._timer: asyncio.Handle | None = None
-        self._rest_until, self._is_oldests_turn = 0.0, False
+        self._rest_until, self._saved_s, self._served_at, self._is_oldests_turn = 0.0, BURST_S, 0.0, False
 
     def __len__(self) -> int:
         return len(self._all)
@@ -65,6 +73,11 @@ class Handshakes:
     def add(self, client: socket.socket) -> None:
         self._all.add(handshake := _Handshake(client, time.monotonic() + limits.SLOW_REQUEST_S))
         self._enqueue(handshake)
+
+    def put_last(self, address: str) -> None:
+        """For a sender that was turned away. A gateway that does so has no use for a burst of others."""
+        self._new.make_heavy(address)
+        self._saved_s, self._served_at = min(0.0, self._saved_s), time.monotonic()
 
     def drop_overdue(self, now: float) -> None:
         for handshake in [each for each in self._all if each.deadline < now]:
@@ -101,8 +114,10 @@ class Handshakes:
                 arrival.take(False)
             else:
                 break
-        owed_s = min((now - began) / (SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE), _LONGEST_REST_S)
-        self._rest_until = max(self._rest_until, began) + owed_s
+        spent_s = min(now - began, 4 * _SLICE_S)  # A longer slice held a pause of the process.
+        share = SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE
+        self._saved_s, self._served_at = min(BURST_S, self._saved_s + share * (now - self._served_at)) - spent_s, now
+        self._rest_until = max(max(self._rest_until, began) + spent_s / SHARE, now - self._saved_s / share)
         if self._answered or self._new:
             self._plan()
 
@@ -121,14 +136,20 @@ class Handshakes:
 
     def _advance(self, handshake: _Handshake) -> None:
         client, loop = handshake.client, asyncio.get_running_loop()
-        session = handshake.session = handshake.session or Session(self._context, client)
+        if len(self._new) > _CROWD:  # It outlasts the queue, or dear handshakes would fill the time that was freed.
+            self._crowded_until = time.monotonic() + _CROWDED_S
+        is_crowded = time.monotonic() < self._crowded_until or self._is_overloaded()
+        context = handshake.context = handshake.context or self._key_exchange.choose(is_crowded)
+        session = handshake.session = handshake.session or Session(context, client)
         try:
             with contextlib.suppress(BlockingIOError):
                 if not handshake.unsent:
                     if not (received := client.recv(_READ_BYTES, socket.MSG_DONTWAIT)):
                         raise ConnectionResetError
+                    before_s = time.thread_time()
                     handshake.unsent, handshake.is_complete = session.shake_hands(received)
-                    handshake.is_answered |= bool(handshake.unsent)
+                    handshake.cpu_s += time.thread_time() - before_s
+                    handshake.is_answered |= len(handshake.unsent) > _RETRY_BYTES
                 sent = client.send(handshake.unsent, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
                 handshake.unsent = handshake.unsent[sent:]
             if handshake.unsent or not handshake.is_complete:
@@ -139,6 +160,7 @@ class Handshakes:
             self._drop(handshake)
             return
         self._all.remove(handshake)
+        self._key_exchange.note(context, handshake.cpu_s)
         self._adopt(client, first, session)
 
     def _wake(self, handshake: _Handshake) -> None:

@@ -1,8 +1,11 @@
 """A request's line and headers, checked before any of its body is kept."""
 
 import hmac
+import itertools
 import re
 import sys
+from collections.abc import Iterator
+from dataclasses import replace
 from functools import lru_cache
 
 from kestrel import limits
@@ -77,6 +80,41 @@ def repeated_length(template: Template, data: bytes) -> tuple[int, int] | None:
 def _shared(before: bytes, after: bytes) -> Template:
     """Senders with the same head share one copy, which then stays in the processor's cache."""
     return before, after
+
+
+def is_familiar(template: Template) -> bool:
+    """Whether it was asked about lately. A head that has come before will likely come again, on any connection."""
+    return next(_sightings(hash(template))) > 0
+
+
+@lru_cache(maxsize=4096)
+def _sightings(template_hash: int) -> Iterator[int]:
+    return itertools.count()
+
+
+class AcceptedHeads:
+    """Heads with which connections have lately joined a batch. Others of the same client then need no parser to join.
+
+    Thousands of a client's connections may begin to send together. Parsing each would leave a backlog of seconds.
+    """
+
+    def __init__(self) -> None:
+        self._heads: dict[tuple[str, Template], tuple[Template, Head]] = {}
+        self.clear = self._heads.clear
+
+    def add(self, template: Template, head: Head) -> None:
+        self._heads[head.request.caller.address, template] = template, head
+
+    def find(self, client: Sender, data: bytes) -> tuple[Template, Head, bytes] | None:
+        """If `data` is exactly one request with such a head: its template, its head and its body."""
+        end = data.find(b"\r\n\r\n") + 4
+        if not (length := _LENGTH.search(data, 0, end)) or length[1] != b"%d" % (len(data) - end):
+            return None
+        if (found := self._heads.get((client.origin, (data[: length.start(1)], data[length.end(1) : end])))) is None:
+            return None
+        template, head = found
+        sender = Sender(head.sender.origin, client.connection)
+        return template, replace(head, sender=sender, length=len(data) - end), data[end:]
 
 
 def check_lines(target: bytes, version: str, lines: list[tuple[bytes, bytes]]) -> None:

@@ -5,23 +5,25 @@ import contextlib
 import errno
 import os
 import socket
+import sys
 import time
 from collections import deque
 from collections.abc import Callable
 from functools import cache
 
 from kestrel import limits, metrics
-from kestrel.http.arrivals import Arrivals
-from kestrel.http.gate import Gate
+from kestrel.http.gate import CROWD, Gate
+from kestrel.http.newcomers import Newcomers
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_BACKLOG, _NARROW_BACKLOG = 4096, 256
-_FEW = 64
-"""Behind a narrow gate, no more wait for the parser."""
-_SLICE_S = 2 * TARGET_S
-"""The kernel's queue must stay short: it serves the oldest first, and nobody in it can be preferred or refused."""
-_DEFERRED_S = 1, 3
-"""The kernel keeps a connection until its request comes, and longer in overload. It is then far cheaper to refuse."""
+_NARROW_BACKLOG, _FEW = 256, 64
+"""Behind a narrow gate, no more wait in the kernel, and unopened."""
+_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 3, 2 * TARGET_S
+"""Within these, accepting gets a third as long as all else took."""
+_LATE_SLICE_S = 6 * TARGET_S
+"""While a flood's refusals are overdue, it gets as long as all else took, up to this."""
+_DEFERRED_S = 3
+"""The kernel keeps a connection until its request comes, or for this long. It is then far cheaper to refuse."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 _DRAINED_BYTES, _DRAIN_EVERY_S = 32 * limits.KIB, 0.2
@@ -36,15 +38,11 @@ _dropped = cache(metrics.DROPPED_CONNECTIONS.labels)
 
 class Listener:
     def __init__(
-        self,
-        take: Callable[[socket.socket], None],
-        refusal: Callable[[str], bytes],
-        arrivals: Arrivals,
-        is_overloaded: Callable[[], bool],
+        self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes], newcomers: Newcomers
     ) -> None:
-        """`refusal` gives the answer for a cause. `arrivals` is where those that it has taken wait."""
-        self._take, self._refusal, self._arrivals = take, refusal, arrivals
-        self._gate, self._is_overloaded, self._defers_long = Gate(), is_overloaded, False
+        """`refusal` gives the answer for a cause. `newcomers` is where the senders that it has taken wait."""
+        self._take, self._refusal, self._newcomers = take, refusal, newcomers
+        self._gate, self._rested_at = Gate(), 0.0
         self._sockets: list[socket.socket] = []
         self._refused: deque[socket.socket] = deque()
         self._spare: int | None = None
@@ -59,9 +57,9 @@ class Listener:
         for each in self._sockets:
             each.setblocking(False)
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S[False])
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S)
             each.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
-            each.listen(_BACKLOG)
+            each.listen(CROWD)
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])
 
@@ -80,11 +78,11 @@ class Listener:
         _dropped(cause).inc()
         try:
             client.send(encode(self._refusal(cause)), _WITH_THE_END)
+            if is_quiet and not _drain(client, limits.BODY_BYTES):
+                client.close()
+                return
             client.shutdown(socket.SHUT_WR)
         except OSError:
-            client.close()
-            return
-        if is_quiet and not _drain(client, limits.BODY_BYTES):
             client.close()
             return
         self._refused.append(client)
@@ -102,16 +100,15 @@ class Listener:
         loop.call_later(seconds, self._watch, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        until, is_narrow, is_full = time.monotonic() + _SLICE_S, self._gate.is_narrow, True
-        family = listening.family
-        while time.monotonic() < until:
-            if is_narrow and len(self._arrivals) >= _FEW:
-                self._rest(listening, TARGET_S / 10)
+        began, family, is_narrow = time.monotonic(), listening.family, self._gate.is_narrow
+        until = began + max(_SLICE_S, min((began - self._rested_at) / 3, _LONGEST_SLICE_S))
+        late_until, newcomers = max(until, began + min(began - self._rested_at, _LATE_SLICE_S)), self._newcomers
+        while time.monotonic() < (late_until if newcomers.is_late else until):
+            if is_narrow and len(newcomers) >= _FEW:
                 break
             try:
                 client = _next_client(listening, family)
             except BlockingIOError:
-                is_full = False
                 break
             except ConnectionAbortedError:
                 continue
@@ -123,14 +120,13 @@ class Listener:
             self._keep_spare()
             self.refuse(client, "descriptors") if self._spare is None else self._take(client)
         self._keep_spare()
-        self._gate.review(self._arrivals.wait_s(), is_full, time.monotonic())
+        self._rested_at = time.monotonic()
+        self._newcomers.note_accepting(self._rested_at - began)
+        self._gate.review(_unaccepted(listening), len(self._newcomers), self._rested_at)
         if self._gate.is_narrow != is_narrow:
+            self._newcomers.is_gated = self._gate.is_narrow
             for each in self._sockets:
-                each.listen(_BACKLOG if is_narrow else _NARROW_BACKLOG)
-        if self._is_overloaded() != self._defers_long:
-            self._defers_long = not self._defers_long
-            for each in self._sockets:
-                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S[self._defers_long])
+                each.listen(CROWD if is_narrow else _NARROW_BACKLOG)
 
     def _keep_spare(self) -> None:
         if self._spare is None:
@@ -147,6 +143,10 @@ class Listener:
         else:
             return False
         return True
+
+
+def _unaccepted(listening: socket.socket) -> int:
+    return int.from_bytes(listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 28)[24:], sys.byteorder)  # unacked
 
 
 def _next_client(listening: socket.socket, family: socket.AddressFamily) -> socket.socket:

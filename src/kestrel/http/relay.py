@@ -1,7 +1,8 @@
 """Lets another process answer a TLS connection, whose session can't leave this one.
 
 That process gets one end of a local socket pair, and the relay copies bytes between the other end and the client,
-without looking at them. When the process hands its end back, the connection is served here again, with no relay.
+without looking at them. Streams' messages take a shared channel instead (`outbox.py`).
+When the process hands its end back, the connection is served here again, with no relay.
 So only reads are ever answered through it. See `journal/tls-in-the-node.md`.
 """
 
@@ -10,18 +11,21 @@ import contextlib
 import math
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from kestrel import limits, metrics
-from kestrel.http import frames
-from kestrel.http.arrivals import Share
+from kestrel.http import frames, outbox
+from kestrel.http._sockets import write_answers
 from kestrel.http.preconditions import Delay
 from kestrel.http.progress import Progress
 from kestrel.http.sockets import LINGER_S, Poller, Socket, local_pair, usable_descriptors
 from kestrel.http.tls import Session
+from kestrel.overload import TARGET_S
 from kestrel.times import uptime
 
 _READ_BYTES = 256 * limits.KIB
+_BATCH_S = 2.0
+"""Messages that stay true for this long are written in one native pass, which sends none after that time."""
 
 Resume = Callable[[socket.socket, bytes, Delay, Session | None], None]
 """Takes a connection back, with its unanswered input and how that has been held up."""
@@ -58,7 +62,7 @@ class _ServerEnd(_End):
 
     def __init__(self, raw: socket.socket, poller: Poller) -> None:
         super().__init__(raw, None, poller)
-        self._frames = frames.FrameReader()
+        self._frames, self._merger = frames.FrameReader(), frames.Merger()
         self.excused_until = 0.0
         """Output that a slow client has held up is still sent. That wait is the network's, as it is without TLS."""
 
@@ -67,14 +71,21 @@ class _ServerEnd(_End):
         if not data or self.closed:
             self.close()
             return
+        self.pass_on(self._merger.own(data))
+        if self.unsettled:
+            self.settle()
+
+    def is_next(self, after_bytes: int, frame: bytes) -> bool:
+        """For a frame from the shared channel. One that is early is kept for its place."""
+        return self.descriptor >= 0 and bool(self._merger.shared(after_bytes, frame))
+
+    def pass_on(self, data: bytes) -> None:
         try:
             content = self._frames.content(data, now if (now := uptime()) > self.excused_until else -math.inf)
         except frames.Outdated:
             self.abort("outdated")
-            return
-        self.other.write(content)
-        if self.unsettled:
-            self.settle()
+        else:
+            self.other.write(content)
 
     def on_closed(self) -> None:
         self.other.finish()
@@ -83,10 +94,9 @@ class _ServerEnd(_End):
 class _ClientEnd(_End):
     other: _ServerEnd
 
-    def __init__(self, client: Socket, local: socket.socket, poller: Poller, forget: Callable[[], object]) -> None:
+    def __init__(self, client: Socket, poller: Poller, other: _ServerEnd, forget: Callable[[], object]) -> None:
         super().__init__(client.raw, client.tls, poller)
-        self.other = _ServerEnd(local, poller)
-        self.other.other = self
+        self.other, other.other = other, self
         self._forget, self._progress = forget, Progress()
         self._close_at = math.inf
         self.resume: Callable[[], None] | None = None
@@ -130,9 +140,23 @@ class _ClientEnd(_End):
             self.abort("stalled_reader")
 
 
+class _Poller(Poller):
+    def __init__(self, read_channels: Callable[[], None]) -> None:
+        super().__init__()
+        self._read_channels = read_channels
+
+    def _hand_out(self, inputs: list[tuple[Socket, bytes | None]]) -> None:
+        """Any message that was written before this input is in its channel by now."""
+        if inputs:
+            self._read_channels()
+        super()._hand_out(inputs)
+
+
 class Relay:
     def __init__(self, resume: Resume) -> None:
-        self._resume, self._poller, self._share = resume, Poller(), Share()
+        self._requests, self._answers = Poller(), _Poller(self._read_channels)
+        self._resume = resume
+        self._channels: list[socket.socket] = []
         self._links: dict[bytes, _ClientEnd] = {}
         """By the name of their local socket."""
 
@@ -149,8 +173,8 @@ class Relay:
             if theirs.fileno() >= usable_descriptors() or not send(theirs):
                 ours.close()
                 return False
-        name = ours.getsockname()
-        link = self._links[name] = _ClientEnd(client, ours, self._poller, lambda: self._links.pop(name))
+        name, other = ours.getsockname(), _ServerEnd(ours, self._answers)
+        link = self._links[name] = _ClientEnd(client, self._requests, other, lambda: self._links.pop(name))
         client.release()
         link.settle()
         link.other.settle()
@@ -174,22 +198,67 @@ class Relay:
         link.resume, link.is_wanted = resume, False
         link.settle()
 
+    @contextlib.contextmanager
+    def reading(self, channel: socket.socket) -> Iterator[None]:
+        """`channel` comes from a process's `Outbox`. Its other end must stay open meanwhile."""
+        channel.setblocking(False)
+        self._channels.append(channel)
+        (loop := asyncio.get_running_loop()).add_reader(channel.fileno(), self._read_batch, channel)
+        try:
+            yield
+        finally:
+            loop.remove_reader(channel.fileno())
+            self._channels.remove(channel)
+
+    def _read_channels(self) -> None:
+        for channel in self._channels:
+            while self._read_batch(channel):
+                pass
+
+    def _read_batch(self, channel: socket.socket) -> bool:
+        try:
+            packet = channel.recv(outbox.PACKET_BYTES)
+        except BlockingIOError:
+            return False
+        links, deadline = self._links, uptime() + _BATCH_S
+        names, together, contents = dict[_ClientEnd, bytes](), list[_ClientEnd](), list[bytes]()
+        for name, after_bytes, frame in outbox.decode(packet):  # A packet has one message at most for each link.
+            if (link := links.get(name)) is not None and link.other.is_next(after_bytes, frame):
+                names[link] = name
+                if link.unsent_bytes or link.unsettled or (content := frames.lasting(frame, deadline)) is None:
+                    link.other.pass_on(frame)
+                else:
+                    together.append(link)
+                    contents.append(content)
+        for index, rest in write_answers(together, contents, deadline):
+            if rest is None or uptime() > deadline:
+                together[index].abort("outdated")
+            else:
+                together[index].keep_rest(rest)
+        for name in [name for link, name in names.items() if link.unsent_bytes]:
+            with contextlib.suppress(OSError):  # Its next message tries again.
+                channel.send(name, socket.MSG_NOSIGNAL)
+        return True
+
     def check_time(self, now: float) -> None:
         for link in self._links.values():
             link.check_time(now)
 
     async def run(self) -> None:
-        (loop := asyncio.get_running_loop()).add_reader(self._poller.fileno(), self._copy)
+        (loop := asyncio.get_running_loop()).add_reader(self._answers.fileno(), self._copy, self._answers)
+        loop.add_reader(self._requests.fileno(), self._copy, self._requests)
         try:
             await asyncio.Event().wait()
         finally:
-            loop.remove_reader(self._poller.fileno())
+            loop.remove_reader(self._answers.fileno())
+            loop.remove_reader(self._requests.fileno())
             for link in self._links.values():
                 link.abort("shutdown")
-            self._poller.close()
+            self._requests.close()
+            self._answers.close()
 
-    def _copy(self) -> None:
-        until = (now := time.monotonic()) + self._share.slice_s(now)
-        while self._poller.deliver([], [], _READ_BYTES) and time.monotonic() < until:
+    def _copy(self, poller: Poller) -> None:
+        """A wait here is undated, so it must be short. Serving processes yield to the node, which bounds the work."""
+        until = time.monotonic() + TARGET_S
+        while poller.deliver([], [], _READ_BYTES) and time.monotonic() < until:
             pass
-        self._share.rested_at = time.monotonic()

@@ -73,6 +73,13 @@ class Input(Socket):
     def settle(self) -> None:
         raise NotImplementedError
 
+    def age_s(self) -> float:
+        """Of the input in hand, as far as it is known."""
+        return time.monotonic() - self.read_at + self.delay.waited_s if self.is_relayed else self.waited_s()
+
+    def turn_away(self) -> None:
+        raise NotImplementedError
+
     def has_left(self) -> bool:
         return self.closed or has_hung_up(self.raw)
 
@@ -121,6 +128,9 @@ class DirectTurn(Turn):
 
     def has_left(self) -> bool:
         return self._responder.socket.has_left()
+
+    def turn_away(self) -> None:
+        self._responder.socket.turn_away()
 
 
 class Responder:
@@ -261,7 +271,7 @@ class Responder:
         return self._server.wire.whole(response, turn.keep_alive, turn.head_only, turn.public)
 
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
-        request.waited_s = self._waited_s() if endpoint.only_reads else 0.0
+        request.waited_s = self.socket.age_s() + _RELAYED_S * self.socket.is_relayed if endpoint.only_reads else 0.0
         started = time.monotonic() - request.waited_s
         try:
             for ahead_s in _SPOOLING_S:
@@ -286,11 +296,6 @@ class Responder:
         except Exception:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
-
-    def _waited_s(self) -> float:
-        if self.socket.is_relayed:
-            return time.monotonic() - self.socket.read_at + self.socket.delay.waited_s + _RELAYED_S
-        return self.socket.waited_s()
 
     async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
@@ -335,7 +340,8 @@ class Responder:
         self._feed = feed
         feed.congested = self.congested
         if self._chunked and not feed.closed:
-            feed.write_chunk = self.socket.write
+            outbox = self._server.outbox
+            feed.write_chunk = outbox.writer_for(self.socket) if outbox else self.socket.write
         if self.held and not turn.head_only:
             self.hold_input()
             self.socket.settle()

@@ -28,9 +28,11 @@ _SWEEP_SLICE = 2000
 _CROWD = 100
 _READ_BYTES = 512 * limits.KIB
 _REFUSALS = {
-    "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
-    "too_many": "this gateway has as many connections as it can hold; use another, or share them",
-    "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
+    "crowd": Overloaded(
+        "clients are connecting faster than this gateway can take them; try again, and keep connections open"
+    ),
+    "too_many": Overloaded("this gateway has as many connections as it can hold; use another, or share them"),
+    "descriptors": Overloaded("this gateway has no file descriptor to spare; use another, or share connections"),
 }
 
 
@@ -47,7 +49,7 @@ class Server(Shared):
         if tls is not None:
             self.relay = Relay(self._resume)
             self._handshakes = Handshakes(tls, self._open, lambda: self.is_overloaded())
-        self.listener = Listener(self._take, self._refusal, self.arrivals, lambda: self.is_overloaded())
+        self.listener = Listener(self._take, self._refusal, self.newcomers)
         self.avoided = False
         self._revoked = 0
 
@@ -57,6 +59,10 @@ class Server(Shared):
             self.relay.take_back(client, first, delay)
         else:
             self._open(client, first, delay=self.stalls.add_to(delay))
+
+    def note_turned_away(self, address: str) -> None:
+        if self._handshakes is not None:
+            self._handshakes.put_last(address)
 
     def _resume(self, client: socket.socket, first: bytes, delay: Delay, tls: Session | None) -> None:
         self._open(client, first, tls, self.stalls.add_to(self.stalls.backdate(delay)))
@@ -105,6 +111,7 @@ class Server(Shared):
         self.now = time.monotonic()
         self.wire.next_second(self.avoided)
         self.probes.clear()
+        self.accepted_heads.clear()
         self.enforce_expiry()
         if self._handshakes is not None and self.relay is not None:
             self._handshakes.drop_overdue(self.now)
@@ -161,23 +168,27 @@ class Server(Shared):
                 client.send(self.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
         elif not self._must_queue(first) or client.fileno() >= usable_descriptors():
             self._open(client, first)
-        elif len(self.arrivals) >= 2 * limits.CONNECTIONS:
+        elif len(self.arrivals) + len(self.newcomers) >= 2 * limits.CONNECTIONS:
             self.listener.refuse(client, "too_many")
+        elif first.startswith(b"POST "):
+            self.newcomers.add(partial(self._take_queued, client, first), waited_s(client), client_of(first))
         else:
-            take = partial(self._take_queued, client, first)
-            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first))
+            self.arrivals.add(partial(self._take_queued, client, first), True, waited_s(client), client_of(first))
 
     def _must_queue(self, first: bytes) -> bool:
         """A client waits unopened, so that the kernel's queue stays short. That one serves the oldest first."""
-        if self.arrivals:
-            return first.startswith((b"POST ", b"GET "))
+        if first.startswith(b"POST ") or (self.arrivals and first.startswith(b"GET ")):
+            return True
         return self.mover is not None and self.mover.belongs_elsewhere(first)
 
     def _take_queued(self, client: socket.socket, first: bytes, refusing: bool) -> None:
-        if refusing or (len(self.arrivals) > _CROWD and has_hung_up(client) and waited_s(client) > REFUSE_AFTER_S):
+        if refusing or (self._is_crowded() and has_hung_up(client) and waited_s(client) > REFUSE_AFTER_S):
             self.listener.refuse(client, "crowd", is_quiet=True)
         else:
             self._open(client, first, has_queued=True)
 
+    def _is_crowded(self) -> bool:
+        return len(self.arrivals) + len(self.newcomers) > _CROWD
+
     def _refusal(self, cause: str) -> bytes:
-        return self.wire.refusal(Overloaded(_REFUSALS[cause]), keep_alive=False)
+        return self.wire.refusal(_REFUSALS[cause], keep_alive=False)

@@ -5,14 +5,17 @@ import contextlib
 import math
 import socket
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Hashable, Iterator
 from typing import Any, NamedTuple
 
 from kestrel import limits
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import arrivals_on_running_loop
+from kestrel.http.head import AcceptedHeads
 from kestrel.http.messages import Response
+from kestrel.http.newcomers import Newcomers
+from kestrel.http.outbox import Outbox
 from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.relay import Relay
 from kestrel.http.sockets import SocketBatch
@@ -41,9 +44,16 @@ class Shared:
         """Under TLS, it stands in for the connections that move."""
         self.is_relayed = False
         """Its own connections come through another process's relay."""
+        self.outbox: Outbox | None = None
+        """Its streams' way to that relay."""
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
         self.arrivals = arrivals_on_running_loop()
+        self.newcomers = Newcomers(
+            time.monotonic, lambda wait_s, serve: asyncio.get_running_loop().call_later(wait_s, serve)
+        )
+        self.reader_of: Callable[[bytes], Hashable] = lambda _: None
+        """Whose an unparsed read is, if it may be refused for being one of many."""
         self.stalls = Stalls()
         self.wire = Wire()
         self.spool = Spool()
@@ -56,6 +66,7 @@ class Shared:
         self.mover: Mover | None = None
         self.probes: dict[bytes, Callable[[], Response | None]] = {}
         """Requests that the parser has accepted lately, each with its endpoint's `probe`."""
+        self.accepted_heads = AcceptedHeads()
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
 
@@ -63,6 +74,9 @@ class Shared:
     def half_closes(self) -> bool:
         """Whether a client that has finished sending may still wait for answers. Under TLS it has left."""
         return self.relay is None and not self.is_relayed
+
+    def note_turned_away(self, address: str) -> None:
+        """A client's TLS connection is being ended for overload."""
 
     def enforce_expiry(self) -> None:
         """Call before taking requests, since a repeated head is not checked again."""

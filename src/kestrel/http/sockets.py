@@ -92,6 +92,8 @@ class Socket(_sockets.Socket):
     def __init__(self, raw: socket.socket, tls: Session | None = None, is_relayed: bool = False) -> None:
         self.raw, self.descriptor, self.tls, self.is_relayed = raw, raw.fileno(), tls, is_relayed
         self.unsent_bytes = 0
+        self.may_share, self.queued_frame, self.relayed_bytes = False, b"", 0
+        """For an `Outbox`: whether it may take output, what waits there, and how much this socket has taken."""
         self._unsent: list[memoryview] = []
         self._is_encrypted = False
         """Whether the first of `_unsent` is. The others never are."""
@@ -111,11 +113,14 @@ class Socket(_sockets.Socket):
         return waited_s(self.raw)
 
     def read_with(self, batch: "Poller | None") -> None:
-        """None pauses reading. Raises `OSError` if the kernel is short of memory."""
+        """None pauses reading, as does a closed batch. Raises `OSError` if the kernel is short of memory."""
+        if batch is not None and batch.poller.closed:
+            batch = None
         if batch is not self._reader:
             if self._reader is not None:
                 del self._reader.sockets[self.descriptor]
-                self._reader.poller.unregister(self.descriptor)
+                if not self._reader.poller.closed:
+                    self._reader.poller.unregister(self.descriptor)
             self._reader = None
             if batch is not None:
                 batch.poller.register(self.descriptor, _EVENTS)
@@ -127,7 +132,7 @@ class Socket(_sockets.Socket):
     def write(self, data: bytes, fresh_until: float = math.inf) -> None:
         """`fresh_until` is the `uptime` at which counts that it calls fresh become stale."""
         if self.is_relayed:
-            data = frames.header(len(data), fresh_until, uptime()) + data
+            data = self._begin_frame(len(data), fresh_until) + data
         if self._unsent or (self.tls is not None and len(data) > _ENCRYPTED_BYTES):
             self._keep([memoryview(data)])
             return
@@ -143,8 +148,14 @@ class Socket(_sockets.Socket):
             self.write(b"".join(pieces[:count]), fresh_until)
         if large := pieces[count:]:
             if self.is_relayed:
-                large = [frames.header(sum(map(len, large)), math.inf if count else fresh_until, uptime()), *large]
+                large = [self._begin_frame(sum(map(len, large)), math.inf if count else fresh_until), *large]
             self._keep([memoryview(piece) for piece in large])
+
+    def _begin_frame(self, size: int, fresh_until: float) -> bytes:
+        """A frame that still waits in the outbox goes first, and this way."""
+        opening, self.queued_frame = self.queued_frame + frames.header(size, fresh_until, uptime()), b""
+        self.relayed_bytes += len(opening) + size
+        return opening
 
     def keep_rest(self, rest: bytes | memoryview) -> None:
         """Of what `send` was given. Under TLS, that is encrypted already."""
@@ -171,8 +182,7 @@ class Socket(_sockets.Socket):
 
     def release(self) -> None:
         """As `close`, but the socket and its session stay open for whoever has taken them."""
-        with contextlib.suppress(ValueError):  # Its batch was closed first.
-            self.read_with(None)
+        self.read_with(None)
         self._drop_unsent()
         self.descriptor, self.unsettled, self.tls = -1, True, None
         asyncio.get_running_loop().call_soon(self.on_closed)
@@ -246,9 +256,12 @@ class Poller:
         """
         others: list[tuple[Socket, bytes | None]] = []
         more = _sockets.read_requests(self.fileno(), self.sockets, most_bytes, exchanges, bodies, others)
-        for each, data in others:
-            each.on_input(data)
+        self._hand_out(others)
         return more
+
+    def _hand_out(self, inputs: list[tuple[Socket, bytes | None]]) -> None:
+        for each, data in inputs:
+            each.on_input(data)
 
     def close(self) -> None:
         self.poller.close()

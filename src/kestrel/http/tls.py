@@ -6,12 +6,13 @@ A request then takes one system call each way. See `journal/tls-in-the-node.md`.
 import contextlib
 import socket
 import ssl
+import threading
 
 from kestrel import limits
 
-_RECORD_BYTES = 16 * limits.KIB
-"""The most that a record holds. OpenSSL is given no more at once, since a session's buffers never shrink."""
-_SEALED_BYTES = _RECORD_BYTES + 256
+_CONTENT_BYTES = 160 * limits.KIB
+"""Room for the longest read, and for the record that an earlier read began."""
+_MOST_UNSENT_BYTES = 16 * limits.KIB
 
 
 def prepare(context: ssl.SSLContext) -> None:
@@ -20,58 +21,91 @@ def prepare(context: ssl.SSLContext) -> None:
     context.num_tickets = 1
 
 
+class _Buffers(threading.local):
+    """All of a thread's sessions share these, so they stay in the processor's cache and an idle session has none.
+
+    Each of a session's methods leaves them empty, however it ends. OpenSSL itself keeps a record that is not whole yet.
+    """
+
+    def __init__(self) -> None:
+        self.all = ssl.MemoryBIO(), ssl.MemoryBIO(), memoryview(bytearray(_CONTENT_BYTES))
+
+
+_buffers = _Buffers()
+
+
 class Session:
-    __slots__ = ("_incoming", "_is_over", "_outgoing", "_raw", "_tls")
+    """For use only in the thread that made it."""
+
+    __slots__ = ("_content", "_incoming", "_is_over", "_outgoing", "_raw", "_tls", "_unread", "_unsent")
 
     def __init__(self, context: ssl.SSLContext, raw: socket.socket) -> None:
-        self._incoming, self._outgoing, self._raw = ssl.MemoryBIO(), ssl.MemoryBIO(), raw
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._incoming, self._outgoing, self._content = _buffers.all
+        self._tls, self._raw = context.wrap_bio(self._incoming, self._outgoing, server_side=True), raw
         self._is_over = False
+        self._unread = b""
+        """Records that came behind the handshake."""
+        self._unsent = b""
+        """Records that OpenSSL made while it read, such as alerts. They go before the next output."""
 
     def shake_hands(self, received: bytes) -> tuple[bytes, bool]:
         """Returns what to send, and whether the handshake is complete. Raises `ssl.SSLError` if it has failed."""
-        self._incoming.write(received)
         try:
+            self._incoming.write(received)
             self._tls.do_handshake()
         except ssl.SSLWantReadError:
             return self._outgoing.read(), False
-        return self._outgoing.read(), True
+        else:
+            return self._outgoing.read(), True
+        finally:
+            self._unread, self._unsent = self._incoming.read(), self._outgoing.read()
 
     def decrypt(self, received: bytes) -> bytes:
         """The content of the records that are now whole, which may be none. Raises `OSError` for a bad one."""
-        incoming, records = self._incoming, list[bytes]()
-        rest = memoryview(received)
-        while not self._is_over:
-            incoming.write(rest[:_RECORD_BYTES])
-            rest = rest[_RECORD_BYTES:]
-            # Reading part of a record raises, which is dear. So only the last piece is read to its end.
-            left = _SEALED_BYTES if rest else 0
-            try:
-                while incoming.pending > left and not self._is_over:
-                    records.append(record := self._tls.read(_RECORD_BYTES))
-                    if not record:
-                        self._is_over = True
-                        self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
-            except ssl.SSLWantReadError:
-                pass
-            if not rest:
-                break
-        return b"".join(records)
+        received, self._unread = self._unread + received, b""
+        return bytes(self.decrypt_briefly(received))
+
+    def decrypt_briefly(self, received: bytes | memoryview) -> memoryview:
+        """As `decrypt`, for at most 128 KiB after the first call of that. The next session overwrites the result."""
+        incoming, content, size = self._incoming, self._content, 0
+        try:
+            incoming.write(received)
+            while incoming.pending and not self._is_over:  # Reading on would raise, which is dear.
+                count: int = self._tls.read(_CONTENT_BYTES, content[size:])  # type: ignore[assignment]
+                size += count
+                if not count:
+                    self._is_over = True
+                    self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
+        except ssl.SSLWantReadError:
+            pass
+        finally:
+            if incoming.pending or self._outgoing.pending:
+                incoming.read()
+                self._unsent += self._outgoing.read()
+                if len(self._unsent) > _MOST_UNSENT_BYTES:
+                    raise ssl.SSLError("the client keeps sending records that are no request")
+        return content[:size]
 
     def encrypt(self, content: bytes | memoryview) -> bytes:
-        if len(content) > _RECORD_BYTES:
-            view, starts = memoryview(content), range(0, len(content), _RECORD_BYTES)
-            return b"".join([self.encrypt(view[start : start + _RECORD_BYTES]) for start in starts])
         try:
-            self._tls.write(content)
+            while (count := self._tls.write(content)) < len(content):
+                content = memoryview(content)[count:]
         except ssl.SSLError:  # The session has ended or failed, and whoever reads it closes the socket.
-            return b""
-        return self._outgoing.read()
+            pass
+        finally:
+            records = self._outgoing.read()
+        if self._unsent:
+            records, self._unsent = self._unsent + records, b""
+        return records
 
     def end(self) -> None:
         """Sends the closing alert, or the one that says why the handshake failed. Later input is dropped."""
         self._is_over = True
-        with contextlib.suppress(ssl.SSLError):  # It would go on to wait for the client's alert.
+        try:
             self._tls.unwrap()
+        except ssl.SSLError:  # It would go on to wait for the client's alert.
+            pass
+        finally:
+            records, self._unsent = self._unsent + self._outgoing.read(), b""
         with contextlib.suppress(OSError):
-            self._raw.send(self._outgoing.read(), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            self._raw.send(records, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)

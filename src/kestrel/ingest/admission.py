@@ -18,6 +18,9 @@ REQUEST_WORK = 2 * limits.KIB
 OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
 """Once events are being shed, a request that is passed over after this long only fills a turn up to this share.
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
+WASTE_SHARE, MOST_WASTE, DEAR_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
+"""Bodies that are read and then refused may come to this share of the work, apart from a burst of this size.
+Beyond that, the senders of dear ones are turned away."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -30,6 +33,7 @@ class Admission:
         self._overdue: deque[tuple[Arrival, float]] = deque()
         self._overdue_by_connection = Counter[int]()
         self._waiting_bytes = 0
+        self._waste = 0.0
 
     @property
     def has_waiting(self) -> bool:
@@ -68,7 +72,15 @@ class Admission:
         refused = []
         while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
             refused.append(self._take_overdue())
+        self._bound_waste(work, refused)
         return work, refused
+
+    def _bound_waste(self, work: int, refused: list[Arrival]) -> None:
+        self._waste = max(0.0, self._waste - WASTE_SHARE * work)
+        for exchange, body in refused:
+            self._waste = min(MOST_WASTE, self._waste + len(body))
+            if self._waste == MOST_WASTE and len(body) > DEAR_BYTES:
+                exchange.turn_away()
 
     def _fits(self, arrival: Arrival, work: int, room: float) -> bool:
         """A backlog's start overfills the window for seconds. So each turn takes one request of a light sender."""

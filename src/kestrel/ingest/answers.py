@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, partial
 from http import HTTPStatus
-from itertools import starmap
+from itertools import accumulate, starmap
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -14,18 +14,20 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kestrel import metrics, times
+from kestrel import levels, metrics, times
 from kestrel.counting.decode import Chunk
 from kestrel.counting.routing import Logs
 from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
+from kestrel.ingest import surges
 from kestrel.ingest.dispatch import PartitionBatch
 from kestrel.ingest.rejections import Cause, Rejections, text_in_chunks
-from kestrel.partition.submit import Outcome, Positions, Result
+from kestrel.partition.submit import MOVED, Outcome, Positions, Result
 from kestrel.settings import Settings
+from kestrel.timeline.stripes import home_of
 
 _UNCONFIRMED = len(Outcome)
-_RETRY = {"Retry-After": "1"}
+_RETRY, _RETRY_AT_ONCE = {"Retry-After": "1"}, {"Retry-After": "0"}
 _OUTCOMES = {name: metrics.EVENTS.labels(name) for name in ("saved", "pending", "refused", "unconfirmed", "rejected")}
 
 _MANY_INVALID = 2000
@@ -42,7 +44,10 @@ class Context(NamedTuple):
     """Takes the `Date` of a request whose events were not all taken."""
     added_types: Callable[[], tuple[str, ...]] = tuple
     logs: Callable[[], Logs | None] = lambda: None
-    note_refusal: Callable[[int, Result], None] = lambda log, result: None
+    take_refused: Callable[[PartitionBatch, Result], bool] = lambda batch, result: False
+    """Says whether the batch has met a resize, and goes on to other logs."""
+    level: Callable[[], int] = lambda: levels.PREVIOUS
+    note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
 
 
 @dataclass(slots=True)
@@ -85,10 +90,11 @@ class Answer(msgspec.Struct, gc=False):
     rejected: list["Rejection"] = []
     receipt: str | None = None
 
-    def response(self) -> Response:
+    def response(self, have_moved: bool = False) -> Response:
+        """Events that only met a resize need not stay away."""
         body = msgspec.json.encode(self)
         if self.unconfirmed or self.refused:
-            return Response(body, 503 if self.unconfirmed else 429, JSON, _RETRY)
+            return Response(body, 503 if self.unconfirmed else 429, JSON, _RETRY_AT_ONCE if have_moved else _RETRY)
         return Response(body, 422 if self.rejected else 202 if self.pending else 200)
 
 
@@ -118,17 +124,29 @@ class RequestGroup:
         self._chunks = chunks
         self.unsettled = dict.fromkeys([PartitionBatch(self, chunk) for chunk in chunks])
         self.on_settled: Callable[[PartitionBatch, Result], None] | None = None
+        """Called for each of the first batches, once all that it was divided into are settled. It fails if any did."""
+        self._wholes: dict[PartitionBatch, PartitionBatch] = {}
+        self._failures: dict[PartitionBatch, Result] = {}
+        self.surging: set[Exchange] = set()
+        """The requests that have had events refused as part of a surge."""
         self._unanswered: list[int] | None = None
         """The requests' indexes, once some have been answered."""
         self._looked_with = -1
         """How many batches were unsettled then."""
         self._unusual = set(invalid)
+        self._have_moved: bool | None = None
+        """Whether all events that were not taken went to logs that a resize has stopped."""
         self._positions: dict[int, dict[int, Positions]] = {}
         self._log_time, self._kept_ms = 0, context.settings.retention_ms
 
     @cached_property
     def _ends(self) -> NDArray[np.int64]:
         return np.cumsum(self._counts)
+
+    @cached_property
+    def _bounds(self) -> NDArray[np.uint32]:
+        """Of the ordinals' type, or each search would convert them all."""
+        return np.array([0, *accumulate(self._counts)], np.uint32)
 
     @cached_property
     def _codes(self) -> NDArray[np.uint8]:
@@ -139,18 +157,34 @@ class RequestGroup:
         return 2 * len(self.unsettled) <= len(self._chunks)
 
     def settle(self, batch: PartitionBatch, result: Result, cause: str) -> None:
+        if (result.status != "done" or result.reason) and self._context.take_refused(batch, result):
+            return
         del self.unsettled[batch]
         self._context.note_committed(batch.chunk.partition, result.position, result.log_time)
+        self._context.note_offer(batch.chunk.partition, batch.chunk.size, result.status != "done")
         if result.status != "done" or result.outcomes:
             self._note_outcomes(batch, result, cause)
-            self._context.note_refusal(batch.chunk.partition, result)
         if self.on_settled is not None:
-            self.on_settled(batch, result)
+            whole = self._wholes.pop(batch, batch)
+            if result.status != "done":
+                self._failures[whole] = result
+            if whole not in self._wholes.values():
+                self.on_settled(whole, self._failures.pop(whole, result))
 
     def divide(self, batch: PartitionBatch, *chunks: Chunk) -> list[PartitionBatch]:
         del self.unsettled[batch]
         self.unsettled |= dict.fromkeys(batches := [PartitionBatch(self, chunk) for chunk in chunks])
+        self._wholes |= dict.fromkeys(batches, self._wholes.pop(batch, batch))
         return batches
+
+    def may_surge(self, batch: PartitionBatch) -> NDArray[np.bool_]:
+        def by_request(chunk: Chunk) -> NDArray[np.intp]:
+            return np.diff(chunk.ordinals.searchsorted(self._bounds))
+
+        home = home_of(batch.chunk.partition)
+        events = np.sum([by_request(chunk) for chunk in self._chunks if home_of(chunk.partition) == home], axis=0)
+        least = np.maximum(surges.LEAST_EVENTS, np.multiply(surges.DOMINANT_SHARE, self._counts))
+        return np.repeat(events > least, by_request(batch.chunk))
 
     def answer_early(self, index: int) -> Response:
         """For a request that can wait no longer. Its events that are still under way are unconfirmed."""
@@ -180,13 +214,16 @@ class RequestGroup:
         waiting: set[int] = set()
         for batch in self.unsettled:
             waiting.update(self._requests_of(batch.chunk.ordinals))
+            if len(waiting) == len(self._counts):  # As is usual with stripes, since each has a part of each request.
+                break
         unanswered = range(len(self._counts)) if self._unanswered is None else self._unanswered
         self._unanswered, self._looked_with = [index for index in unanswered if index in waiting], len(self.unsettled)
         return [index for index in unanswered if index not in waiting]
 
     def _requests_of(self, ordinals: NDArray[np.uint32]) -> list[int]:
         """The ordinals are in order."""
-        requests: list[int] = np.diff(ordinals.searchsorted(self._ends), prepend=0).nonzero()[0].tolist()
+        before = ordinals.searchsorted(self._bounds)
+        requests: list[int] = (before[1:] != before[:-1]).nonzero()[0].tolist()
         return requests
 
     def _note_outcomes(self, batch: PartitionBatch, result: Result, cause: str) -> None:
@@ -200,6 +237,10 @@ class RequestGroup:
             codes = np.where(codes > Outcome.PENDING, np.uint8(_UNCONFIRMED), codes)
         elif refused := codes.tobytes().count(Outcome.REFUSED):
             metrics.REFUSALS.labels(cause).inc(refused)
+        if Outcome.REFUSED in codes.tobytes() or batch.maybe_written:
+            self._have_moved = result.reason == MOVED and self._have_moved is not False
+        if cause == surges.CAUSE:
+            self.surging.update(self.exchanges[index] for index in self._requests_of(ordinals))
         self._codes[ordinals] = codes
         self._unusual.update(self._requests_of(ordinals[codes.nonzero()[0]]))
         for request in self._requests_of(ordinals[codes == Outcome.PENDING.value]):
@@ -242,7 +283,8 @@ class RequestGroup:
         if (answer.refused or answer.unconfirmed) and (date := request.headers.get("date")):
             self._context.note_date(date)
         _count_outcomes(answer, invalid_count - len(invalid.listed) + len(rejected))
-        response = invalid.added_to(answer.response()) if invalid.written else answer.response()
+        response = answer.response(bool(self._have_moved))
+        response = invalid.added_to(response) if invalid.written else response
         is_forgiven = request.flag("lenient") and not invalid.hide_events(answer.saved + len(answer.pending))
         if response.status == HTTPStatus.UNPROCESSABLE_ENTITY and is_forgiven:
             response.status = HTTPStatus.ACCEPTED if answer.pending else HTTPStatus.OK

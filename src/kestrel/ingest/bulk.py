@@ -24,6 +24,7 @@ class _Place:
     granted_at: float
     upload: Upload | None
     """Until its body is whole."""
+    is_extra: bool
 
 
 class Bulk:
@@ -48,14 +49,24 @@ class Bulk:
     def admit(self, window: float, least_bodies: int, now: float) -> None:
         """Lets bodies in, lightest sender first, until their work fills the window and there are at least so many."""
         while self._waiting and (self._work < window or len(self._places) < least_bodies):
-            upload, work = self._waiting.take()
-            if upload.is_over or (self.is_overloaded(now) and upload.has_left()):
-                refuse(upload)
-            else:
-                self.release(connection := upload.head.sender.connection)
-                self._places[connection] = _Place(work, now, upload)
-                self._work += work
-                upload.proceed()
+            self._admit_next(now)
+
+    def admit_light(self, now: float) -> None:
+        """A backlog's bodies may keep their places for longer than others can wait. So light senders share one more."""
+        if self._waiting and not any(place.is_extra for place in self._places.values()):
+            upload, work = self._waiting.peek()
+            if self._waiting.is_light(upload.head.sender.origin, work):
+                self._admit_next(now, is_extra=True)
+
+    def _admit_next(self, now: float, is_extra: bool = False) -> None:
+        upload, work = self._waiting.take()
+        if upload.is_over or (self.is_overloaded(now) and upload.has_left()):
+            refuse(upload)
+        else:
+            self.release(connection := upload.head.sender.connection)
+            self._places[connection] = _Place(work, now, upload, is_extra)
+            self._work += work
+            upload.proceed()
 
     def drop_stalled(self, now: float) -> None:
         """Slow and lost senders must shut nobody out."""
@@ -76,6 +87,13 @@ class Bulk:
             self._work += work - place.work
             place.work, place.upload = work, None
         return place is not None
+
+    def shrink(self, connection: int, work: int) -> int:
+        """Leaves its place at most this much work. Returns how much that frees."""
+        if (place := self._places.get(connection)) is None or (freed := place.work - work) <= 0:
+            return 0
+        place.work, self._work = work, self._work - freed
+        return freed
 
     def release(self, connection: int) -> int:
         """Returns the work of its place, or 0 if it had none."""

@@ -39,6 +39,10 @@ class Hurried:
     def has_left(self) -> bool:
         return self._exchange.has_left()
 
+    def turn_away(self) -> None:
+        if not self.is_answered:
+            self._exchange.turn_away()
+
     def _give_up(self) -> None:
         if self.answer_so_far is not None:
             self.respond(self.answer_so_far())

@@ -11,28 +11,31 @@ once, apart from one batch at a time, which probes it.
 import bisect
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
+from statistics import median_low
 from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.cluster.leaders import DOUBT_AFTER_S, RETRY_S
 from kestrel.counting.decode import Chunk
-from kestrel.ingest.neighbours import Neighbours
+from kestrel.ingest import surges
+from kestrel.ingest.neighbours import Neighbours, split
 from kestrel.net.session import Session
-from kestrel.partition.credits import INTERVAL_S
-from kestrel.partition.submit import Outcome, Part, Result, Submitted
-from kestrel.timeline.stripes import is_stripe
+from kestrel.partition.credits import INTERVAL_S, TARGET_S
+from kestrel.partition.submit import MOVED, Outcome, Part, Result, Submitted
+from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import TICK_S
 
 INFLIGHT_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
-OVERDRAFT_PER_S = 0.5
-"""Of the credit, which is 0.4 s of work. So the lightest senders keep a fifth of a slow leader."""
-NEIGHBOURS_CREDIT = 1.5
-"""Times the credit, for the advertisers that share a partition with one that overloads it."""
+OVERDRAFT = 0.5
+"""Of the credit in each second. That is 0.4 s of work, so the lightest senders keep a fifth of a slow leader."""
 PROBE_S, PROBE_AGAIN_S = 0.3, 1.0
 """How long a probe waits for an answer, and how long after none the next may go to the same leader."""
 _HANDOVER_S = 0.1
@@ -55,6 +58,9 @@ class Owner(Protocol):
     def divide(self, batch: "PartitionBatch", *chunks: Chunk) -> "list[PartitionBatch]":
         """Replaces a batch with one for each of its parts."""
 
+    def may_surge(self, batch: "PartitionBatch") -> NDArray[np.bool_]:
+        """For each of its events, whether its request can be part of a surge."""
+
 
 @dataclass(slots=True, eq=False)
 class PartitionBatch:
@@ -62,8 +68,12 @@ class PartitionBatch:
     chunk: Chunk
     number: int = 0
     offered_at: float = 0.0
+    ahead: int = 0
+    """Its log's unanswered bytes once it had joined them."""
     maybe_written: bool = False
     """An attempt had no clear answer. From then on, none of these events can be called refused or rejected."""
+    is_spared: bool = False
+    """It is beyond the credit, but holds only events of an overloading advertiser's neighbours."""
     unanswered: "list[_Attempt]" = field(default_factory=list)
     inflight: "_Attempt | None" = None
     """The latest of those, unless it has been given up."""
@@ -84,7 +94,7 @@ class _Queue:
         self.credit = capacity
         self.unsettled: dict[PartitionBatch, None] = {}
         self.waiting: deque[PartitionBatch] = deque()
-        self.unsettled_bytes = self.inflight_bytes = 0
+        self.unsettled_bytes = self.inflight_bytes = self.spared_bytes = 0
         self.offered_at = self.answered_at = self.retry_at = -math.inf
         self.failed_leader = ""
         self.series = 0
@@ -92,10 +102,10 @@ class _Queue:
         """The session and series of the batches in flight."""
         self.given_up = deque[int](maxlen=16)
         """The tickets of the last attempts that were not waited for. An answer to one still ends a silence."""
-        self.neighbours = Neighbours()
+        self.neighbours, self.surge = Neighbours(), surges.SurgeLimit()
 
     def allowance(self, now: float) -> int:
-        overdraft = self.credit * OVERDRAFT_PER_S * min(now - self.offered_at, 2 * TICK_S)
+        overdraft = self.credit * OVERDRAFT * min(now - self.offered_at, 2 * TICK_S)
         return max(self.credit - self.unsettled_bytes, int(overdraft))
 
 
@@ -111,6 +121,10 @@ class Dispatcher:
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
         self._silent: set[int] = set()
+        self._replaced: set[int] = set()
+        """The stripes that a resize has stopped."""
+        self._ahead: dict[int, list[PartitionBatch]] = {}
+        """For each log that has taken others' place, the batches on their way to those. None may be passed."""
         self.queued_bytes = 0
         self.travel_s = 0.0
         """The time that a batch spends between zones. Credit is stretched to cover that too."""
@@ -121,12 +135,19 @@ class Dispatcher:
         """For each partition whose credit is short, the bytes that this turn may add."""
         return {partition: self._queues[partition].allowance(now) for partition in self._congested}
 
+    def is_behind_alone(self, log: int) -> bool:
+        """Its credit is short, while that of most logs is not."""
+        return log in self._congested and 2 * len(self._congested) <= len(self._queues)
+
     def lacks_credit(self, chunk: Chunk, now: float) -> bool:
         queue = self._queues[chunk.partition]
         return chunk.partition in self._congested and bool(queue.unsettled) and chunk.size > queue.allowance(now)
 
-    def offer(self, batches: Iterable[PartitionBatch], now: float, needs_credit: bool = True) -> None:
-        """Queues batches. Those for a partition that is silent, or behind, are refused at once."""
+    def offer(self, batches: Iterable[PartitionBatch], now: float, has_room: bool | None = None) -> None:
+        """Queues batches. Those for a partition that is silent, or has no room, are refused at once.
+
+        Its credit says whether it has room, unless the caller does.
+        """
         for batch in batches:
             partition = batch.chunk.partition
             queue = self._queues[partition]
@@ -134,10 +155,32 @@ class Dispatcher:
                 batch.owner.settle(batch, _REFUSED, "deadline")
             elif queue.unsettled_bytes >= self._capacity:
                 batch.owner.settle(batch, _REFUSED, "credit")
-            elif needs_credit and self._congested and self.lacks_credit(batch.chunk, now):
-                self._spare_neighbours(queue, batch, now)
-            else:
-                self._enqueue(queue, batch, now)
+            elif has_room is not None:
+                (self._enqueue if has_room else self._spare_neighbours)(queue, batch, now)
+            elif rest := self._without_surge(queue, batch, now):
+                (self._spare_neighbours if self.lacks_credit(rest.chunk, now) else self._enqueue)(queue, rest, now)
+
+    def replace_logs(self, old: Sequence[int], new: Sequence[int]) -> None:
+        """A partition's impressions go to other logs from now on."""
+        ahead = {batch: None for log in old for batch in (*self._ahead.pop(log, ()), *self._queues[log].unsettled)}
+        self._ahead |= {log: [each for each in ahead if each.chunk.partition != log] for log in new}
+        self._replaced = {*self._replaced, *filter(is_stripe, old)} - {*new}
+
+    def offer_moved(self, batches: Iterable[PartitionBatch], now: float) -> None:
+        """Queues the parts of a batch that a replaced log has sent back. They keep its place and its deadline."""
+        for batch in batches:
+            queue, number = self._queues[batch.chunk.partition], batch.number
+            if not queue.unsettled:  # This log's silence can only begin now.
+                queue.answered_at = now
+            self._enqueue(queue, batch, batch.offered_at)
+            queue.waiting.pop().number = number
+            bisect.insort(queue.waiting, batch, key=lambda waiting: waiting.number)
+
+    def _is_held(self, log: int) -> bool:
+        if any(batch in self._queues[batch.chunk.partition].unsettled for batch in self._ahead[log]):
+            return True
+        del self._ahead[log]
+        return False
 
     def seek_leaders(self) -> None:
         """Call it twice a second, so that a silent partition's next probe finds its leader known and connected."""
@@ -147,20 +190,43 @@ class Dispatcher:
                 self._session_with(leader)
 
     def _spare_neighbours(self, queue: _Queue, batch: PartitionBatch, now: float) -> None:
-        room = NEIGHBOURS_CREDIT * queue.credit - queue.unsettled_bytes
-        light, heavy = queue.neighbours.divide(batch.chunk, now) if room > 0 else (None, None)
-        if light is None or light.size > room:
+        """The advertisers that share a log with one that overloads it have as much credit again."""
+        if queue.spared_bytes >= queue.credit:
             batch.owner.settle(batch, _REFUSED, "credit")
-            return
-        if heavy is not None:
-            batch, refused = batch.owner.divide(batch, light, heavy)
-            batch.owner.settle(refused, _REFUSED, "credit")
-        self._enqueue(queue, batch, now)
+        elif light := _refuse_some(batch, queue.neighbours.to_blame(batch.chunk, now), "credit"):
+            light.is_spared = True
+            queue.spared_bytes += light.chunk.size
+            self._enqueue(queue, light, now)
+
+    def _without_surge(self, queue: _Queue, batch: PartitionBatch, now: float) -> PartitionBatch | None:
+        chunk, oldest = batch.chunk, next(iter(queue.unsettled), None)
+        if oldest is not None and (age_s := now - oldest.offered_at) > TARGET_S:
+            queue.surge.note_queue(queue.unsettled_bytes, age_s, partial(self._usual_wait_s, batch, now), now)
+        excess = queue.unsettled_bytes + chunk.size - queue.surge.most_bytes(now)
+        if excess <= 0 or not (is_refused := batch.owner.may_surge(batch)).any():
+            return batch
+        is_refused &= queue.neighbours.to_blame(chunk, now)
+        is_refused[is_refused.nonzero()[0][: -math.ceil(chunk.count * excess / chunk.size)]] = False
+        queue.surge.prolong(now)
+        return _refuse_some(batch, is_refused, surges.CAUSE)
+
+    def _watch_for_surge(self, queue: _Queue, batch: PartitionBatch, result: Result, now: float) -> None:
+        if result.reason.startswith("queue:"):
+            queue.surge.note_full(batch.ahead, now)
+        elif result.status == "done":
+            queue.surge.note_answer(batch.ahead, now - batch.offered_at, partial(self._usual_wait_s, batch, now), now)
+
+    def _usual_wait_s(self, batch: PartitionBatch, now: float) -> float:
+        """At the logs of other partitions. Without any that have events, no log counts as slow."""
+        home, since = home_of(batch.chunk.partition), now - limits.INGEST_DEADLINE_S
+        others = (queue for log, queue in self._queues.items() if home_of(log) != home and queue.answered_at > since)
+        return median_low([queue.surge.wait_s + self.travel_s for queue in others] or [limits.INGEST_DEADLINE_S])
 
     def _enqueue(self, queue: _Queue, batch: PartitionBatch, now: float) -> None:
         batch.number, batch.offered_at, queue.offered_at = next(self._numbers), now, now
         queue.unsettled[batch] = None
         queue.unsettled_bytes += batch.chunk.size
+        batch.ahead = queue.unsettled_bytes
         self.queued_bytes += batch.chunk.size
         queue.waiting.append(batch)
         self.sendable.add(batch.chunk.partition)
@@ -172,10 +238,15 @@ class Dispatcher:
 
     def take_parts(self, now: float) -> dict[Session, list[Part]]:
         """What to send now, by the session with its leader."""
+        for log in self.sendable & self._replaced:
+            for batch in list((queue := self._queues[log]).waiting):
+                self._settle(queue, batch, Result("refused", reason=MOVED))
         parts: dict[Session, list[Part]] = {}
         for partition in sorted(self.sendable):
             queue, session = self._queues[partition], self._session_for(partition, now)
             if queue.inflight_bytes and queue.inflight_by != (session, queue.series):
+                continue
+            if partition in self._ahead and self._is_held(partition):
                 continue
             queue.inflight_by = session, queue.series
             while session is not None and queue.waiting and queue.inflight_bytes < INFLIGHT_BYTES:
@@ -256,6 +327,7 @@ class Dispatcher:
         elif result.status in ("done", "refused"):
             queue.answered_at, queue.credit = now, min(int(credit * (1 + self.travel_s / INTERVAL_S)), self._capacity)
             self._silent.discard(batch.chunk.partition)
+            self._watch_for_surge(queue, batch, result, now)
             (self._congested.add if queue.credit < self._capacity else self._congested.discard)(batch.chunk.partition)
             batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - batch.chunk.size
             batch.result = result
@@ -286,8 +358,20 @@ class Dispatcher:
             batch.maybe_written = True
         del queue.unsettled[batch]
         queue.unsettled_bytes -= size
+        queue.spared_bytes -= size * batch.is_spared
         self.queued_bytes -= size
         batch.owner.settle(batch, result, result.reason.partition(":")[0][:16] or cause or "leader")
+
+
+def _refuse_some(batch: PartitionBatch, is_refused: NDArray[np.bool_], cause: str) -> PartitionBatch | None:
+    """Returns a batch of the other events, if there are any."""
+    if is_refused.all():
+        batch.owner.settle(batch, _REFUSED, cause)
+        return None
+    if is_refused.any():
+        batch, refused = batch.owner.divide(batch, *split(batch.chunk, is_refused))
+        batch.owner.settle(refused, _REFUSED, cause)
+    return batch
 
 
 def _wrote_nothing(result: Result) -> bool:

@@ -27,7 +27,7 @@ from kestrel.ingest.bulk import Bulk, refuse
 from kestrel.ingest.deadlines import Hurried, is_answered, with_deadline
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
 from kestrel.ingest.large import LargeBodies
-from kestrel.ingest.linger import MANY_LEADERS, Linger
+from kestrel.ingest.linger import FEW_LEADERS, MANY_LEADERS, STRAINED, Linger
 from kestrel.ingest.rejections import causes_of
 from kestrel.ingest.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
@@ -47,6 +47,8 @@ _ZIP_RATIO = 8
 """Assumed for a zipped body until it has been read."""
 _LEAST_BATCHED_WAIT_S = 0.15
 """A request with a shorter `wait` can't be left unread while the gateway lingers."""
+_SURGE_PAUSE_S = REFUSE_AFTER_S / 2
+"""Before a surge's request is refused. Its sender would send it again at once, and decoding would take the gateway."""
 _AWAITED_TURNS = 4.5
 _LINES = Form.LINES
 
@@ -73,18 +75,19 @@ class Ingest:
         clock: Callable[[], float] = time.monotonic,
         runnable_s: Callable[[], float] = resources.runnable_s,
         trip_s: Callable[[], float] = float,
+        waited_s: Callable[[], float] = float,
     ) -> None:
         """`connections` counts those that may be sending events. `trip_s` is the round trip to the farthest leader."""
         self.batch = batch
+        self.strain: Callable[[], float] = float
+        self.on_backlog: Callable[[], None] = lambda: None
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
-        self._runnable_s, self._trip_s = runnable_s, trip_s
+        self._runnable_s, self._waited_s, self._trip_s = runnable_s, waited_s, trip_s
         self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
-        self._router = Router(context.settings.partitions, context.added_types)
+        self._router = Router(context.settings.partitions, context.added_types, context.level)
         self.bulk, self._large = Bulk(), LargeBodies(context, self)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
-        self._parsed = 0
-        """Requests from the parser since the last turn."""
         self._behind_large: dict[int, deque[tuple[Exchange, bytes]]] = {}
         """For each connection with a long body under way, its requests that are admitted and not yet decoded."""
         self._freed: deque[int] = deque()
@@ -92,8 +95,8 @@ class Ingest:
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
-        self._inflight: dict[RequestGroup, tuple[int, int, list[int]]] = {}
-        """Those that the window counts, with their work, parsed requests, and connections that sent long bodies."""
+        self._inflight: dict[RequestGroup, tuple[int, list[int]]] = {}
+        """Those that the window counts, with their work, and the connections that sent long bodies."""
         self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
@@ -120,9 +123,10 @@ class Ingest:
 
     # What the server calls
 
-    def has_room(self) -> bool:
-        """For another request from the parser."""
-        return self._window.has_room_to_parse(self._parsed)
+    def saving_s(self) -> float:
+        """For how long the oldest turn has been in flight."""
+        now = self._clock()
+        return now - min((self._groups.get(group, now) for group in self._inflight), default=now)
 
     def form_of(self, request: Request) -> Form:
         self._has_seen_wait |= "wait" in request.query
@@ -153,7 +157,6 @@ class Ingest:
             self._behind_large[connection] = deque([(exchange, body)])
             self._freed.append(connection)
         else:
-            self._parsed += 1
             self._arrived[0].append(exchange)
             self._arrived[1].append(body)
         is_starved = self.bulk.has_waiting and bool(self._freed) and not self._inflight
@@ -169,8 +172,8 @@ class Ingest:
         self._admit_bulk()
         self._plan_review()
 
-    def send_pieces(self, batches: list[PartitionBatch]) -> None:
-        self.dispatcher.offer(batches, self._clock(), needs_credit=False)
+    def send_pieces(self, batches: list[PartitionBatch], has_room: bool = True) -> None:
+        self.dispatcher.offer(batches, self._clock(), has_room)
         self._send()
         self._answer()
         self._plan_review()
@@ -182,14 +185,18 @@ class Ingest:
         else:
             self.bulk.admit(self._window.for_bulk, 2, self._clock())
 
-    def _release(self, connections: list[int]) -> None:
+    def release(self, connections: list[int]) -> None:
         if connections:
             self._window.count(sum(map(self.bulk.release, connections)))
             self._admit_bulk()
 
+    def shrink(self, connection: int, work: int) -> None:
+        self._window.count(self.bulk.shrink(connection, work))
+        self._admit_bulk()
+
     def _start_large(self, exchange: Exchange, body: bytes, junk: bool = False) -> None:
         def free(_: object) -> None:
-            self._release([connection])
+            self.release([connection])
             if self._behind_large[connection]:
                 self._freed.append(connection)
                 self._plan_turn()
@@ -232,19 +239,26 @@ class Ingest:
                 self._watch(False)
 
     def _turn(self) -> None:
+        if self._stopped:  # Reading may have planned a turn that `_next_turn` no longer names.
+            return
         exchanges, arrived = self._arrived
         more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
-        parsed, self._parsed = self._parsed, 0
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
+        is_dear |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
         if self._has_seen_wait:
             exchanges = list(map(with_deadline, exchanges, arrived))
         self._review(now)
         self._is_shedding = self._overload.level is Level.EVENTS and self._admission.has_waiting
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
+        if allowances:
+            self._window.note_short_credit(now)
         work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
         bulk_work, places = self._decode_freed()  # Last, since a partition that is short of credit takes the first.
         offered = bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
+        if len(self._awaited_by) <= FEW_LEADERS and not self._is_shedding:
+            unanswered = len(exchanges) + sum(len(group.exchanges) for group in self._inflight)
+            self._linger.note_unanswered(unanswered, self._connections(), now)
         self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
@@ -253,17 +267,18 @@ class Ingest:
             group = RequestGroup(
                 self._context, *decoded, self._router.drain(first_bytes=allowances, logs=self._context.logs())
             )
-            self._inflight[group] = work, parsed, places
+            self._inflight[group] = work, places
             self._window.inflight += work
-            self._window.parsed += parsed
             self.dispatcher.offer(self.start_group(group, now), now)
         else:
-            self._release(places)
+            self.release(places)
         self._send_turn(now)
         if refused := [each for each in refused if not is_answered(each[0])]:
             self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
         self._answer()
         period_s, has_waiting = self._linger.period_s, self._admission.has_waiting
+        if has_waiting and self._window.is_short_of_cpu:
+            self.on_backlog()
         more |= bool(self._freed)
         is_behind = more or (has_waiting and (work >= MOST_IN_A_TURN or self._clock() > now + period_s) and work > 0)
         if is_behind or period_s >= _REVIEW_S or (period_s and arrived):
@@ -344,18 +359,22 @@ class Ingest:
     def _answer(self, partly_before: float = float("-inf")) -> None:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
         for group in [group for group in self._inflight if group.is_mostly_settled]:
-            work, parsed, places = self._inflight.pop(group)
-            self._window.finish(work, parsed)
-            self._release(places)
+            work, places = self._inflight.pop(group)
+            self._window.finish(work)
+            self.release(places)
             if self._admission.has_waiting or (self._freed and self.bulk.has_waiting):
                 self._plan_turn(at_once=not self._inflight)
-        for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
+        for group, began in [each for each in self._groups.items() if not each[0].unsettled or each[1] < partly_before]:
             if not group.unsettled:
                 metrics.ACKNOWLEDGE_SECONDS.observe(self._clock() - self._groups.pop(group))
             saved, answers, others = group.take_answers()
             self.batch.respond_ok(saved, answers)
             for exchange, response in others:
-                exchange.respond(response)
+                if exchange in group.surging and type(exchange) is not Hurried:
+                    pause_s = min(began + _SURGE_PAUSE_S - self._clock(), REFUSE_AFTER_S - exchange.waited_s())
+                    asyncio.get_running_loop().call_later(pause_s, exchange.respond, response)
+                else:
+                    exchange.respond(response)
 
     # What waits for longer than a turn
 
@@ -376,10 +395,11 @@ class Ingest:
     def _review(self, now: float) -> None:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
-            self._window.update(self._runnable_s(), now)
+            self._window.update(self._runnable_s(), now, self._waited_s())
             self.bulk.drop_stalled(now)
             if self.bulk.has_waiting:
                 self._admit_bulk()
+                self.bulk.admit_light(now)
                 self.bulk.refuse_overdue(now)
             if self._groups:
                 self.dispatcher.review(now)

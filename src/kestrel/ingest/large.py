@@ -1,9 +1,8 @@
 """Bodies too large to decode on the event loop, or to hand to a leader in one piece."""
 
 import asyncio
-import contextlib
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import Protocol
 
 from kestrel import limits, metrics
@@ -18,13 +17,16 @@ from kestrel.ingest.bulk import Bulk
 from kestrel.ingest.deadlines import Hurried, is_answered
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.rejections import SEARCHED_BYTES, causes_of
+from kestrel.ingest.surges import DOMINANT_SHARE
+from kestrel.overload import REFUSE_AFTER_S
 from kestrel.partition.submit import Result
+from kestrel.timeline.stripes import home_of
 
 log = logging.getLogger(__name__)
 
 _PIECE_BYTES = 512 * limits.KIB
-_PIECES_IN_FLIGHT = 2
-"""For each partition, from all large bodies together. Live events wait behind no more than these."""
+"""A body has one piece in flight for each log."""
+_BODIES_FOR_A_DOMINANT_LOG = 2
 
 
 class _WholeBody:
@@ -66,9 +68,22 @@ class Gateway(Protocol):
 
     def queue_bulk(self, upload: Upload, work: int) -> None: ...
 
+    def release(self, connections: list[int]) -> None: ...
+
+    def shrink(self, connection: int, work: int) -> None: ...
+
     def start_group(self, group: RequestGroup, now: float) -> list[PartitionBatch]: ...
 
-    def send_pieces(self, batches: list[PartitionBatch]) -> None: ...
+    def send_pieces(self, batches: list[PartitionBatch], has_room: bool = True) -> None: ...
+
+
+def _dominant_logs(chunks: list[Chunk]) -> set[int]:
+    """Those of a partition that has nearly all of a body, and would hold up the rest."""
+    sizes = Counter[int]()
+    for chunk in chunks:
+        sizes[home_of(chunk.partition)] += chunk.size
+    homes = {home for home, size in sizes.items() if DOMINANT_SHARE < size / sizes.total() < 1}
+    return {chunk.partition for chunk in chunks if home_of(chunk.partition) in homes}
 
 
 class LargeBodies:
@@ -79,7 +94,7 @@ class LargeBodies:
         self._decoder = asyncio.Lock()
         self._junk = asyncio.Lock()
         """Bodies that look mostly invalid take turns of their own, outside the window, and hold up no import."""
-        self._turns = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
+        self._turns = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_BODIES_FOR_A_DOMINANT_LOG))
         self._sizes: dict[asyncio.Task[None], int] = {}
 
     def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool) -> asyncio.Task[None]:
@@ -119,10 +134,11 @@ class LargeBodies:
                 )
                 rejections.note_invalid(request.caller, invalid.causes, text, document, events)
                 await invalid.write_down()
+            decoded = sum(chunk.size for chunk in chunks)
             if task := asyncio.current_task():
                 self._sizes[task] = 0
-                self._check_room(size := sum(chunk.size for chunk in chunks))
-                self._sizes[task] = size
+                self._check_room(decoded)
+                self._sizes[task] = decoded
             self._require_wanted(exchange)
         except KestrelError as error:
             rejections.note_failure(request.caller, error)
@@ -148,7 +164,18 @@ class LargeBodies:
         group.on_settled = settled
         if isinstance(exchange, Hurried):
             exchange.on_deadline = stop_waiting
-        await asyncio.gather(*(self._deliver(exchange, batches, taken) for batches in pieces.values()))
+        dominant = _dominant_logs(chunks)
+        # Events for these wait outside the window. Otherwise bodies would be refused whole, for one partition's sake.
+        if slow := dominant | set(filter(gateway.dispatcher.is_behind_alone, pieces)):
+            others = sum(chunk.size for chunk in chunks if chunk.partition not in slow)
+            gateway.shrink(connection, size * others // decoded)
+        async with asyncio.TaskGroup() as slowly:
+            for number in slow:
+                deliver = self._deliver_in_turn if number in dominant else self._deliver
+                slowly.create_task(deliver(exchange, pieces.pop(number), taken))
+            await asyncio.gather(*(self._deliver(exchange, batches, taken) for batches in pieces.values()))
+            if slow:
+                gateway.release([connection])
         gateway.send_pieces([])  # It answers a group whose last pieces were never offered.
 
     def _is_wanted(self, exchange: Exchange) -> bool:
@@ -166,10 +193,25 @@ class LargeBodies:
         if coding:
             for piece in inflate(body, coding, limits.BODY_BYTES_UNZIPPED):
                 content += piece
-        router = Router(self._context.settings.partitions, self._context.added_types)
+        router = Router(self._context.settings.partitions, self._context.added_types, self._context.level)
         events, invalid = router.add(content if coding else body, document)
         text = bytes((content if coding else body)[:SEARCHED_BYTES]) if invalid else b""
         return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES, logs=self._context.logs()), text
+
+    async def _deliver_in_turn(
+        self, exchange: Exchange, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]
+    ) -> None:
+        turns = self._turns[batches[0].chunk.partition]
+        try:
+            async with asyncio.timeout(REFUSE_AFTER_S / 2):
+                await turns.acquire()
+        except TimeoutError:
+            self._gateway.send_pieces(batches, has_room=False)
+            return
+        try:
+            await self._deliver(exchange, batches, taken)
+        finally:
+            turns.release()
 
     async def _deliver(
         self, exchange: Exchange, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]
@@ -179,14 +221,13 @@ class LargeBodies:
         Only the first needs credit. To refuse a later one would waste the others, if the sender repeats whole bodies.
         """
         gateway, first, unsent = self._gateway, batches[0].chunk, batches[::-1]
-        if not gateway.dispatcher.lacks_credit(first, gateway.now()):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, self._turns[first.partition]:
-                    deadline.reschedule(None)
-                    while unsent and self._is_wanted(exchange):
-                        waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
-                        gateway.send_pieces([unsent.pop()])
-                        if not await waiter:
-                            break
+        if gateway.dispatcher.lacks_credit(first, gateway.now()):
+            gateway.send_pieces(batches, has_room=False)  # That spares the neighbours of whoever is to blame.
+            return
+        while unsent and self._is_wanted(exchange):
+            waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
+            gateway.send_pieces([unsent.pop()])
+            if not await waiter:
+                break
         for batch in unsent:
             batch.owner.settle(batch, Result("refused"), "credit")

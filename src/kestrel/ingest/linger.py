@@ -19,8 +19,13 @@ BUSY_WORK_PER_S = 3 * MIB
 """Beside such a connection, the linger grows with the square of the load, and reaches a whole tick here."""
 SHARE_OF_SENDERS = 0.45
 """At most this share of the connections wait for one turn, so senders that wait for each answer are not held back."""
-MANY_LEADERS = 20
-"""With so many, or while events are shed, a busy gateway lingers for two ticks. Otherwise that holds senders back."""
+SHARE_WHEN_DEAR = 0.7
+"""A node that is short of CPU keeps a whole tick up to this share. Shorter turns would only slow it further."""
+MANY_LEADERS = 40
+"""With so many, or while events are shed, a gateway with enough senders lingers for two ticks."""
+STRAINED, FEW_LEADERS = 0.1, 6
+"""So does a node above this strain in a small cluster. In a large one, that cost 270 ms and saved no CPU."""
+_NEARLY_ALL = 0.8
 _SHORTEST_S = TICK_S / 8
 
 
@@ -29,7 +34,7 @@ class Linger:
         self.period_s = 0.0
         """A tick times a power of two, so that the turns of all gateways coincide. 0 for no linger."""
         self._requests = self._work = 0.0
-        self._updated_at = self._counted_from = self._eager_until = -math.inf
+        self._updated_at = self._counted_from = self._eager_until = self._hurried_until = -math.inf
         self._by_connection = Counter[int]()
         self._reference = "", -math.inf, 0.0
         """A leader's name, when it was last heard, and by how much its clock is ahead."""
@@ -42,8 +47,15 @@ class Linger:
         worthwhile_s = min(TICK_S * (1 + is_dear), TICK_S * (self._work / BUSY_WORK_PER_S) ** 2)
         if worthwhile_s < TICK_S and not self._has_eager_sender(requests, now) and self._requests > 2 * EAGER_PER_S:
             worthwhile_s = TICK_S
-        wanted_s = min(worthwhile_s, SHARE_OF_SENDERS * connections / max(1.0, self._requests))
+        cycle_s = connections / max(1.0, self._requests)
+        harmless_s = max(SHARE_OF_SENDERS * cycle_s, min(TICK_S, SHARE_WHEN_DEAR * cycle_s) if is_dear else 0.0)
+        wanted_s = min(worthwhile_s, harmless_s, TICK_S if now < self._hurried_until else math.inf)
         self.period_s = TICK_S * 2.0 ** math.floor(math.log2(wanted_s / TICK_S)) if wanted_s >= _SHORTEST_S else 0.0
+
+    def note_unanswered(self, requests: int, connections: int, now: float) -> None:
+        """If nearly all senders wait, their rate is low only because answers are slow. Long turns would keep it so."""
+        if requests > _NEARLY_ALL * connections:
+            self._hurried_until = now + 2
 
     def _has_eager_sender(self, requests: list[Exchange], now: float) -> bool:
         if now > self._counted_from + 1:

@@ -12,8 +12,18 @@ from kestrel.counting.text import hash_keys
 
 HALF_LIFE_S = 0.5
 DOMINANT_SHARE = 0.25
-"""If no advertiser has this share of the events that lack credit, none is to blame."""
+"""If no advertiser has this share of the events that lack room, all are refused alike."""
 _CANDIDATES = 8
+
+
+def split(chunk: Chunk, is_refused: NDArray[np.bool_]) -> tuple[Chunk, Chunk]:
+    """The events that go on, and those that are refused, without their rows."""
+    rows, ordinals, times = select_rows(chunk.rows, ~is_refused), chunk.ordinals, (chunk.min_time, chunk.max_time)
+    size, count = unpacked_size(rows), int(np.count_nonzero(is_refused))
+    return (
+        Chunk(chunk.partition, rows, size, chunk.count - count, *times, ordinals[~is_refused].tobytes()),
+        Chunk(chunk.partition, b"", chunk.size - size, count, *times, ordinals[is_refused].tobytes()),
+    )
 
 
 class Neighbours:
@@ -22,20 +32,11 @@ class Neighbours:
         """Those that lately lacked credit, by the hashes of the largest advertisers."""
         self._total, self._counted_at = 0.0, -math.inf
 
-    def divide(self, chunk: Chunk, now: float) -> tuple[Chunk | None, Chunk | None]:
-        """Of a chunk that lacks credit: the neighbours' events, and the others. Those can only be refused."""
+    def to_blame(self, chunk: Chunk, now: float) -> NDArray[np.bool_]:
+        """Which events of a chunk that lacks room are not neighbours'. All, if no advertiser stands out."""
         names = hash_keys(Columns.from_rows(chunk.rows).text("advertiser"))[:, 0]
-        if not (heavy := self._heavy(names, now)):
-            return None, chunk
-        is_heavy = np.isin(names, np.array(heavy, np.uint64))
-        if (count := int(np.count_nonzero(is_heavy))) in (0, chunk.count):
-            return (None, chunk) if count else (chunk, None)
-        rows, ordinals, times = select_rows(chunk.rows, ~is_heavy), chunk.ordinals, (chunk.min_time, chunk.max_time)
-        size = unpacked_size(rows)
-        return (
-            Chunk(chunk.partition, rows, size, chunk.count - count, *times, ordinals[~is_heavy].tobytes()),
-            Chunk(chunk.partition, b"", chunk.size - size, count, *times, ordinals[is_heavy].tobytes()),
-        )
+        heavy = self._heavy(names, now)
+        return np.isin(names, np.array(heavy, np.uint64)) if heavy else np.ones(chunk.count, np.bool_)
 
     def _heavy(self, names: NDArray[np.uint64], now: float) -> list[int]:
         """The dominant advertiser, and any with at least half as many events."""

@@ -19,26 +19,25 @@ _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 _MOST_OPENING, _MOST_OPENING_FOR_BULK = 16, 2
 """So live events may wait as long as a takeover lasts, and long bodies for less than any credit covers."""
+_SHORT_OF_CPU = 0.7
+_CONTENDED = 0.15
+"""If the node waits for a core for this share of the time, the window doubles. Each of an answer's hops then waits too,
+so it takes about `TARGET_S` however little is in flight, and the window could never grow."""
+_CAREFUL_S = 30.0
 MEMORY_S = 0.5
-_LEAST_PARSED, _PARSED_S = 128, 0.6
-"""A request that needs the parser costs many times its work, above all on a new connection. So they are counted.
-
-To refuse one costs nearly as much, so with less room their retries would keep a node from serving them.
-"""
 
 
 class Window:
     def __init__(self) -> None:
-        self.inflight = self.parsed = 0
-        self._rate = self._parsed_rate = self._busy = self._runnable_s = 0.0
+        self.inflight = 0
+        self._rate = self._busy = self._runnable_s = 0.0
         self.travel_s = 0.0
         """The time that events spend between zones, when nothing queues."""
-        self._finished = self._parsed_finished = 0
-        self._updated_at = -math.inf
+        self._updated_at = self._careful_until = -math.inf
+        self._waiting = self._waited_s = 0.0
+        self._finished = 0
 
-    def finish(self, work: int, parsed: int = 0) -> None:
-        self.parsed -= parsed
-        self._parsed_finished += parsed
+    def finish(self, work: int) -> None:
         self.inflight -= work
         self.count(work)
 
@@ -46,27 +45,33 @@ class Window:
         """Also for a long body, whose work was never in `inflight`."""
         self._finished += work
 
-    def update(self, runnable_s: float, now: float) -> None:
-        """`runnable_s` is how long the node has run or waited for a core since it started."""
+    def update(self, runnable_s: float, now: float, waited_s: float = 0.0) -> None:
+        """`runnable_s` is how long the node has run or waited for a core so far, and `waited_s` the latter."""
         elapsed_s = now - self._updated_at
         weight = -math.expm1(-elapsed_s / MEMORY_S)
         self._rate += weight * (self._finished / elapsed_s - self._rate)
-        self._parsed_rate += weight * (self._parsed_finished / elapsed_s - self._parsed_rate)
+        self._waiting += weight * (min(1.0, (waited_s - self._waited_s) / elapsed_s) - self._waiting)
+        self._waited_s = waited_s
         self._busy += weight * (min(1.0, (runnable_s - self._runnable_s) / elapsed_s) - self._busy)
-        self._finished, self._parsed_finished, self._runnable_s, self._updated_at = 0, 0, runnable_s, now
+        self._finished, self._runnable_s, self._updated_at = 0, runnable_s, now
+
+    def note_short_credit(self, now: float) -> None:
+        """The queue has moved to a leader, whose refusals waste the decoding. So the window is not doubled for now."""
+        self._careful_until = now + _CAREFUL_S
+
+    @property
+    def is_short_of_cpu(self) -> bool:
+        return self._busy > _SHORT_OF_CPU
 
     @property
     def _opening(self) -> float:
         return max(0.1, self._busy) ** -_OPENING
 
-    def has_room_to_parse(self, waiting: int) -> bool:
-        """`waiting` have been parsed since the last turn."""
-        return self.parsed + waiting < max(_LEAST_PARSED, self._parsed_rate * _PARSED_S) * self._opening
-
     @property
     def room(self) -> float:
         """The work that a turn may take, apart from long bodies."""
-        return min(MOST_IN_A_TURN, max(LEAST_WORK, self._size(_MOST_OPENING)) - self.inflight)
+        stretch = 1 + min(1.0, self._waiting / _CONTENDED) * (self._updated_at > self._careful_until)
+        return min(MOST_IN_A_TURN, stretch * max(LEAST_WORK, self._size(_MOST_OPENING)) - self.inflight)
 
     @property
     def for_bulk(self) -> float:

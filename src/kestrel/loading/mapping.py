@@ -130,8 +130,8 @@ class Mapping:
             read = self.read_keys
             for name, column in plain.items():
                 if column_key(name) not in read:
-                    is_text = pa.types.is_string(column.type)
-                    members[self.kept_name(name)] = self._spelled("", column) if is_text else column
+                    kept = values.as_kept(column)
+                    members[self.kept_name(name)] = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False
@@ -195,7 +195,7 @@ class Mapping:
     @property
     def _type_advice(self) -> str:
         types = " nor ".join([*BUILT_IN_TYPES, *(self.added_types or ())])
-        return f"is neither {types}; translate it, as in --value type:1=impression"
+        return f"is neither {types}; translate it, as in --value type:1=impression, or use `cluster set --add-type`"
 
     def _rejects_changes(self, name: str) -> bool:
         return self.spelling is Spelling.UNDECLARED and name in NAMES

@@ -3,20 +3,27 @@
 Each of Kafka's partitions is in one request at a time, which keeps the order of its offsets. What arrives meanwhile
 piles up for the next, so a slow cluster gets fewer and larger requests. Messages after the committed offset are read
 again after a crash or a rebalance. Their events then count as duplicates.
+
+Events that the cluster doesn't take wait apart, with the later ones of their advertisers, and have requests of their
+own. The others go on, though their offsets can't be committed meanwhile.
 """
 
 import asyncio
-import math
+import time
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
 from confluent_kafka import Message
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
+from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
@@ -26,11 +33,15 @@ from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.messages import Gate, is_binary, to_events
+from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Integers, Reject
 
 PILED_BYTES = 64 * MIB
 """Reading pauses once the messages that wait take about this much memory."""
+REFUSED_BYTES = 256 * MIB
+"""And once the refused events take this much."""
+RETRY_LOOK_S = 0.05
 _OBJECT_BYTES = 200
 PAUSE_AFTER_S = 1.0
 """Pausing drops what was fetched ahead, so a short wait for the cluster is sat out instead."""
@@ -48,11 +59,27 @@ class Totals:
     """Offsets that Kafka deleted before they were read."""
 
 
+@dataclass(slots=True)
+class _Span:
+    """Messages of one partition whose offsets are committed together."""
+
+    partition: Partition
+    following: int
+    messages: int
+    refused: int = 0
+    """How many of their events wait for another try."""
+
+
+class _Origin(NamedTuple):
+    span: _Span
+    message: Message
+
+
 @dataclass
 class _Piece:
     """Events of one partition, which fit in one request."""
 
-    partition: Partition
+    span: _Span
     ndjson: bytes
     stretch: Stretch
     sources: Integers
@@ -60,6 +87,19 @@ class _Piece:
     ends_stretch: bool = False
     memory: int = 0
     """The last piece of a stretch stands for all of it."""
+
+
+def _origin(pieces: list[_Piece], edges: list[int], index: int) -> _Origin:
+    """Of an event in the request that these pieces make."""
+    piece = pieces[at := bisect_right(edges, index) - 1]
+    return _Origin(piece.span, piece.stretch.messages[piece.sources[index - edges[at]]])
+
+
+def _hold_back(pieces: list[_Piece], edges: list[int], index: int) -> _Origin:
+    """The same for an event that must wait, which keeps its offset from being committed."""
+    origin = _origin(pieces, edges, index)
+    origin.span.refused += 1
+    return origin
 
 
 def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
@@ -113,6 +153,10 @@ class Relay:
         """None is empty, and the one that has waited longest is first."""
         self._piled_bytes = 0
         self._sending: dict[Parcel, set[Partition]] = {}
+        self._refused = Refused[_Origin]()
+        self._obstacle = ""
+        self._spans: dict[Partition, deque[_Span]] = {}
+        """Those that have been sent, from the first with a refused event."""
         self._changed = asyncio.Condition()
         self._durable: dict[Partition, int] = {}
         self._last_rejected: Message | None = None
@@ -120,20 +164,23 @@ class Relay:
     @property
     def obstacle(self) -> str:
         """Why a request has had to be sent again."""
-        return next((str(parcel.obstacle) for parcel in self._sending if parcel.obstacle), "")
+        return self._obstacle if self._refused or any(parcel.obstacle for parcel in self._sending) else ""
+
+    def _is_idle(self) -> bool:
+        return not (self._piles or self._sending or self._refused)
 
     async def run(self, stop: asyncio.Event) -> None:
         try:
             async with task_group() as tasks:
-                work = [self._keep_committing(), *(self._keep_sending() for _ in range(self._concurrency))]
-                helpers = [tasks.create_task(each) for each in work]
+                work = [self._keep_committing, *[self._keep_sending, self._keep_retrying] * self._concurrency]
+                helpers = [tasks.create_task(each()) for each in work]
                 error = await self._read(stop)
-                await self._until(lambda: not (self._piles or self._sending), LAST_SENDS_S)
+                await self._until(self._is_idle, LAST_SENDS_S)
                 for task in helpers:
                     task.cancel()
         finally:
             await self._commit()
-        if error and (self._piles or self._sending or self._durable):
+        if error and (self._durable or not self._is_idle()):
             raise Invalid(f"{error}. Earlier messages are not committed either, so first run this again")
         if error:
             raise error
@@ -148,7 +195,7 @@ class Relay:
             self._changed.notify_all()
 
     def _has_room(self) -> bool:
-        return self._piled_bytes < PILED_BYTES
+        return self._piled_bytes < PILED_BYTES and self._refused.memory < REFUSED_BYTES
 
     async def _read(self, stop: asyncio.Event) -> Invalid | None:
         """Returns why it can't go on, if so. What it has read until then is still to be sent."""
@@ -195,7 +242,8 @@ class Relay:
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
             batches = [*own.batches(BODY_BYTES)] or [own]
-            pieces += [_Piece(key, bytes(each.ndjson), stretch, each.lines) for each in batches]
+            span = _Span(key, stretch.following, len(stretch.messages))
+            pieces += [_Piece(span, bytes(each.ndjson), stretch, each.lines) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
         owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
@@ -206,7 +254,7 @@ class Relay:
         for each in rejects:
             self._reject(*each)
         for piece in pieces:
-            self._piles.setdefault(piece.partition, deque()).append(piece)
+            self._piles.setdefault(piece.span.partition, deque()).append(piece)
             self._piled_bytes += piece.memory
 
     def _ready(self) -> list[Partition]:
@@ -233,22 +281,66 @@ class Relay:
             await self._until(self._ready)
             pieces = self._take()
             edges = [0, *accumulate(len(piece.sources) for piece in pieces)]
+            hold_back = partial(_hold_back, pieces, edges)
             parcel = Parcel(b"".join(piece.ndjson for piece in pieces), edges[-1])
-            self._sending[parcel] = {piece.partition for piece in pieces}
+            if self._refused:
+                events = parcel.unsent()
+                others = self._refused.join(events, hold_back)
+                parcel.body, parcel.indexes = b"\n".join([events[index] for index in others]), others
+            self._sending[parcel] = {piece.span.partition for piece in pieces}
             await self._announce()
-            delivery = await parcel.deliver(self._transport, math.inf, patient=True)
-            for rejection in delivery.rejected:
-                at = int(np.searchsorted(edges, index := rejection.index or 0, "right")) - 1
-                message = pieces[at].stretch.messages[pieces[at].sources[index - edges[at]]]
-                self._reject(pieces[at].partition, message, rejection.reason)
-            self.totals.saved += delivery.saved
-            self.totals.pending += delivery.pending
+            await self._get_answer(parcel, partial(_origin, pieces, edges), hurried=True)
+            left = zip(parcel.unsent(), map(hold_back, parcel.indexes), strict=True)
+            self._refused.add(left, time.monotonic() + (0 if parcel.is_cut_short else parcel.retry_after))
             for piece in pieces:
                 if piece.ends_stretch:
-                    self.totals.messages += len(piece.stretch.messages)
-                    self._durable[piece.partition] = piece.stretch.following
+                    self._note_sent(piece.span)
             del self._sending[parcel]
             await self._announce()
+
+    async def _keep_retrying(self) -> None:
+        while True:
+            await self._until(lambda: self._refused)
+            if not (taken := self._refused.take(time.monotonic())):
+                await asyncio.sleep(RETRY_LOOK_S)
+                continue
+            parcel, origins = Parcel.of([held.event for held in taken]), [held.origin for held in taken]
+            await self._get_answer(parcel, origins.__getitem__)
+            ended = self._refused.settle(taken, parcel.indexes, time.monotonic(), parcel.retry_after)
+            for held in ended:
+                held.origin.span.refused -= 1
+            for partition in {held.origin.span.partition for held in ended}:
+                self._advance(partition)
+            await self._announce()
+
+    async def _get_answer(self, parcel: Parcel, origin_of: Callable[[int], _Origin], hurried: bool = False) -> None:
+        """Tries until a gateway names each event's outcome. The parcel keeps those that were not taken."""
+        backoff = Backoff()
+        while parcel.indexes and not parcel.answered:
+            await parcel.attempt(self._transport, patient=True, hurried=hurried)
+            if parcel.obstacle:
+                self._obstacle = str(parcel.obstacle)
+                if not parcel.answered:
+                    await self._transport.pause(parcel.obstacle, backoff, parcel.retry_after)
+        for rejection in parcel.delivery.rejected:
+            span, message = origin_of(rejection.index or 0)
+            self._reject(span.partition, message, rejection.reason)
+        self.totals.saved += parcel.delivery.saved
+        self.totals.pending += parcel.delivery.pending
+
+    def _note_sent(self, span: _Span) -> None:
+        spans = self._spans.setdefault(span.partition, deque())
+        if spans and not span.refused:  # Otherwise they would pile up behind one refused event.
+            spans[-1].following, spans[-1].messages = span.following, spans[-1].messages + span.messages
+        else:
+            spans.append(span)
+        self._advance(span.partition)
+
+    def _advance(self, partition: Partition) -> None:
+        spans = self._spans.get(partition)
+        while spans and not spans[0].refused:
+            self.totals.messages += (span := spans.popleft()).messages
+            self._durable[partition] = span.following
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""

@@ -2,6 +2,7 @@
 
 import ipaddress
 import uuid
+from base64 import b64encode
 from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
@@ -56,6 +57,19 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         return column.cast(pa.string())
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
         raise Invalid(f"{name} comes from a column of {kind}, which is not text or a number") from None
+
+
+def as_kept(column: pa.Array) -> pa.Array:
+    """An unmapped column. Hive and ClickHouse may store text as bytes, and sums and views need it as text."""
+    is_fixed = pa.types.is_fixed_size_binary(column.type)
+
+    def convert(raw: bytes) -> str:
+        with suppress(ValueError):
+            if (text := (raw.rstrip(b"\0") if is_fixed else raw).decode()).isprintable():
+                return text
+        return b64encode(raw).decode()
+
+    return each(column, convert) if is_fixed or pa.types.is_binary(column.type) else column
 
 
 def shortened(ids: pa.Array) -> pa.Array:

@@ -1,7 +1,8 @@
 """Taking a partition over: fence the old term, gather its log onto two disks, and open the next term with one swap."""
 
+import math
 from enum import Enum
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
@@ -36,6 +37,15 @@ class Obstacle(Enum):
     COPIES = "copies"
 
 
+class Stuck(NamedTuple):
+    """What last held a takeover up. It is kept for a moment, since each new try begins without an obstacle."""
+
+    at: float = -math.inf
+    obstacle: Obstacle | None = None
+    why: str = ""
+    unanswered: tuple[str, ...] = ()
+
+
 _OBSTACLES = {Phase.READ: Obstacle.STORE, Phase.FENCE: Obstacle.COPIES, Phase.SWAP: Obstacle.STORE}
 
 
@@ -66,6 +76,11 @@ class Candidate:
     def obstacle(self, now: Now) -> Obstacle | None:
         stuck = now.monotonic - self._progress > timing.SILENCE or self._is_outdated() or self._awaits_originals()
         return _OBSTACLES.get(self.phase) if stuck else None
+
+    def unanswered(self) -> tuple[str, ...]:
+        """The replicas whose reply to the fence it still lacks."""
+        nodes = self.replica.route.nodes if self.phase is Phase.FENCE else ()
+        return tuple(node for node in nodes if node not in self._replies)
 
     def expired(self, now: Now) -> bool:
         return now.monotonic - self._progress > timing.CAMPAIGN

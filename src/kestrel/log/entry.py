@@ -96,6 +96,7 @@ class Log(Protocol):
     def adopt(self, term: int, keep: int, route: Route | None = None) -> None:
         """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically.
 
+        The remnant up to there stays: the disks that opened the term may have become unreadable too.
         The term's `route` is kept with it, for rebuilding a lost metadata store.
         """
 

@@ -177,6 +177,7 @@ class Leader:
                         clear_damage=peer.clear_damage(self.log),
                         seen_synced=peer.synced,
                         clock_warning_ms=replica.watch.warning_ms,
+                        grace_s=replica.grace_s,
                     ),
                 )
 
@@ -197,7 +198,7 @@ class Leader:
         self._in_the_way = one_syncs and now.monotonic - self._committed > timing.CAMPAIGN
         voters = {(voter.node, voter.incarnation) for voter in replica.route.voters}
         voting = {node: peer for node, peer in up.items() if (node, peer.incarnation) in voters}
-        self._choose_standbys(voting)
+        self._choose_standbys(voting, now)
         if voting and self.fenced_since is None and replica.plan.trust_disks_in_term == replica.route.term:
             # The order is not needed after all. A new term voids it, or it would act on some later failure.
             self.fenced_since = now.monotonic
@@ -216,12 +217,19 @@ class Leader:
         self._asked = now.monotonic
         self.replica.meta_requests.append(request)
 
-    def _choose_standbys(self, voting: dict[str, Peer]) -> None:
-        """The best-placed replica folds. A warm one keeps folding until that one is warm too."""
-        order = [node for node in dict.fromkeys(self.replica.plan.nodes + self.replica.route.nodes) if node in voting]
-        order.sort(key=lambda node: voting[node].fitness)
+    def _choose_standbys(self, voting: dict[str, Peer], now: Now) -> None:
+        """The best-placed replica folds. A warm one keeps folding until that one is warm too.
+
+        While none is warm, the planned one keeps its half-built fold through a stall, or it might never finish.
+        So does a leader that has just handed over, and answers too late to vote at first.
+        """
+        placed = [node for node in self.replica.plan.nodes + self.replica.route.nodes if node != self.replica.node]
+        order = sorted((node for node in placed if node in voting), key=lambda node: voting[node].fitness)
         warm = [node for node in order if voting[node].warm]
-        self.standbys = tuple(dict.fromkeys(order[:1] + warm[:1])) or self.standbys
+        early = self.peers.values() if now.monotonic - self._began < timing.CAMPAIGN else ()
+        folding = {*self.standbys, *(peer.node for peer in early if peer.warm or not peer.incarnation)}
+        building = [node for node in placed[:1] if node in folding]
+        self.standbys = tuple(dict.fromkeys(order[:1] + (warm[:1] or building))) if order else self.standbys
 
     def _next_promotion(self, newcomers: list[Peer]) -> Route | None:
         """Promote one replica that has caught up, provided that all that is committed is on two of the new voters."""

@@ -48,6 +48,8 @@ class Append(_Message, frozen=True):
     """How far the leader has heard that the receiver has synced."""
     clock_warning_ms: int = 0
     """The leader's `Watch.warning_ms`."""
+    grace_s: Annotated[float, levels.NEW] = 0.0
+    """The leader is short of CPU, so its next heartbeat may be this much later than usual."""
 
     @property
     def reach(self) -> int:

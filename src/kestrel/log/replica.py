@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from kestrel.log import timing
-from kestrel.log.candidate import Candidate, Obstacle, Phase
+from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import Log, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import Watch
@@ -60,7 +60,7 @@ class Replica:
         self.leader: Leader | None = None
         self.candidate: Candidate | None = None
         self.takeovers = 0
-        """From a silent leader. Handovers don't count."""
+        """From a silent leader. Handovers don't count. The host collects them."""
         self.fenced = False
         self.diverged = False
         """It holds the effects of records that a `Loss` left behind. The host must start another run."""
@@ -70,17 +70,20 @@ class Replica:
         """Set by the host."""
         self.eligible = True
         """Set by the host: this node is able to lead."""
+        self.grace_s = 0.0
+        """Set by the host: what it asks of its followers while it leads."""
         self.outbox: list[tuple[str, Message]] = []
         self.meta_requests: list[MetaRequest] = []
         end = log.held if log.damaged else log.last
         self._found = None if end is None else (log.term, end)
         """The term and the end of the log that this run started on, unless damage has hidden them."""
         self._ended = False
-        self._stuck: tuple[float, Obstacle | None, str] = (NEVER, None, "")
+        self.stuck = Stuck()
         """When a takeover was last held up, and why. It outlasts the start of the next attempt."""
         self._standbys: tuple[str, ...] = ()
         self._sources: dict[str, _Source] = {}
         self._heard = now.monotonic
+        self._leaders_grace_s: float | None = None
         self._leader_commit: int | None = None
         self._seen_synced, self._saved = 0, now.monotonic
         """How far the leader has seen this replica sync, and when that last moved or was all."""
@@ -134,14 +137,14 @@ class Replica:
     def waiting(self) -> str | None:
         """Why the partition has no working leader, as far as this replica can tell."""
         if self.candidate:
-            return self._stuck[2] or self.candidate.waiting()
+            return self.stuck.why or self.candidate.waiting()
         if self.leader and self.leader.stalled:
             return "the leader hears from no other voter; bring one back"
         return None
 
     @property
     def obstacle(self) -> Obstacle | None:
-        return self._stuck[1]
+        return self.stuck.obstacle
 
     def others(self) -> list[str]:
         return [node for node in dict.fromkeys(self.route.nodes + self.plan.nodes) if node != self.node]
@@ -162,12 +165,12 @@ class Replica:
                 self.leader.route_changed(now)
             return
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
-        self._saved = now.monotonic
+        self._saved, self._leaders_grace_s = now.monotonic, None
         self._sources.clear()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
             self.leader = Leader(self, now, candidate.peers if candidate else {})
-            self.takeovers += bool(candidate and candidate.is_uninvited)
+            self.takeovers += bool(candidate and candidate.is_uninvited and old.leader)  # A new log had none.
             self._standbys = (self.node,)
             skipped = route.loss.resume - self.log.last if route.loss else 0
             self.leader.append(now, self.leader.stamp(now), count=max(1, skipped))
@@ -219,9 +222,9 @@ class Replica:
             self._acknowledge(now)
             self._campaign(now)
         if self.candidate and (obstacle := self.candidate.obstacle(now)):
-            self._stuck = now.monotonic, obstacle, self.candidate.waiting()
-        elif now.monotonic - self._stuck[0] > 2 * timing.STALL:
-            self._stuck = NEVER, None, ""
+            self.stuck = Stuck(now.monotonic, obstacle, self.candidate.waiting(), self.candidate.unanswered())
+        elif now.monotonic - self.stuck.at > 2 * timing.STALL:
+            self.stuck = Stuck()
 
     def end(self) -> None:
         """The log passes to another run, so an answer that is still on its way to this one must not touch it.
@@ -296,7 +299,7 @@ class Replica:
             log.mark_damaged()
         if route.term > log.term and not self.diverged:
             shared = route.start - 1 if route.term == log.term + 1 else self.commit
-            log.adopt(route.term, max(log.base, min(log.last, shared)), route)
+            log.adopt(route.term, max(log.base, shared), route)
             if self.voting:  # Perhaps on an operator's order, which gave up whatever the damage took.
                 self.clear_damage()
         if route.term == log.term:
@@ -309,6 +312,7 @@ class Replica:
             self.fence()
         elif not message.stalled:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
+            self._leaders_grace_s = message.grace_s
             self._note_seen(message.seen_synced, now)
             self.watch.heed(message.clock_warning_ms, now, log.last_time)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
@@ -356,7 +360,11 @@ class Replica:
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:
             return self.leader.stalled
-        return self.fenced or now.monotonic - self._heard >= timing.AGREE_SILENCE
+        return self.fenced or self._silence(now) >= timing.AGREE_SILENCE
+
+    def _silence(self, now: Now) -> float:
+        """Beyond the grace. A new leader, which has yet to ask for any, is taken to be as busy as this node."""
+        return now.monotonic - self._heard - (self.grace_s if self._leaders_grace_s is None else self._leaders_grace_s)
 
     def _is_taking_over(self) -> bool:
         """With a fast path, and not held up yet. A cold replica that overtook it would only have to hand over."""
@@ -369,14 +377,14 @@ class Replica:
         """
         if not progress:
             return
-        self._heard, self._leader_commit = now.monotonic, None
+        self._heard, self._leader_commit, self._leaders_grace_s = now.monotonic, None, None
         if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
             self.candidate = None
 
     def _campaign(self, now: Now) -> None:
         if self.candidate and self.candidate.expired(now):
             self.candidate = None
-        silence = now.monotonic - self._heard
+        silence = self._silence(now)
         if not self.candidate and silence >= timing.SILENCE and self._may_campaign() and silence >= self._patience():
             self.candidate = Candidate(self, now, Phase.PRE_VOTE)
         if self.candidate:

@@ -14,6 +14,8 @@ SILENCE = 0.5
 RANK_DELAY = 0.25
 """Each less suitable replica waits this much longer."""
 AGREE_SILENCE = 0.35
+LONGEST_GRACE = 1.5
+"""A leader that is short of CPU may add up to this to both silences."""
 RESEND = 0.1
 STALL = 1.0
 """A peer that has been silent this long counts as down."""

@@ -33,6 +33,10 @@ SILENCE_MS = 2000
 BULK_SILENCE_MS = 10_000
 REPLY_BUFFER_BYTES = 16 * 1024 * 1024
 _MOST_PROOFS = 8
+_JOINED_BYTES = 32 * 1024
+"""Under TLS each piece would be a record of its own, which costs both ends more than copying so much."""
+_ENCRYPTED_BYTES = 256 * 1024
+"""At once, so that the records are still in the processor's cache when they are sent."""
 
 
 @lru_cache(maxsize=4096)
@@ -135,7 +139,15 @@ class Connection(asyncio.Protocol):
     def write(self, kind: Kind, topic: int, call: int, body: bytes) -> None:
         if not self.transport.is_closing():
             header, body = frames.pack(kind, topic, call, body)
-            self.transport.writelines((header, body))
+            if len(body) <= _JOINED_BYTES:
+                self.transport.write(header + body)
+            elif len(body) > _ENCRYPTED_BYTES and self.transport.get_extra_info("ssl_object"):
+                self.transport.writelines((header, (view := memoryview(body))[:_ENCRYPTED_BYTES]))
+                for start in range(_ENCRYPTED_BYTES, len(body), _ENCRYPTED_BYTES):
+                    if not self.transport.is_closing():
+                        self.transport.write(view[start : start + _ENCRYPTED_BYTES])
+            else:
+                self.transport.writelines((header, body))
             self._counters.messages_sent += 1
             self._counters.bytes_sent += len(header) + len(body)
 

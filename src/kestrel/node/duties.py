@@ -47,7 +47,7 @@ async def lead(node: Node, partition: Partition) -> None:
             await asyncio.Future()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_lead_stripes(node, partition))
-            tasks.create_task(_repeat(node, partition, "slow path", partial(step, patience=patience), 0.1))
+            tasks.create_task(_repeat(node, partition, "slow path", partial(step, patience=patience), 0.1, _is_hurried))
             tasks.create_task(_repeat(node, partition, "screening", screen_events, 0.0))
             tasks.create_task(_repeat(node, partition, DUTY, ReplayFollower().follow, 0.2))
             tasks.create_task(_repeat(node, partition, ENFORCING, follow_rules, 0.1))
@@ -75,19 +75,34 @@ async def _lead_stripes(node: Node, partition: Partition) -> None:
         await asyncio.sleep(until_tick(0.5, node.now().wall_ms / 1000))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(Gatherer(node, partition).run())
-        tasks.create_task(_repeat(node, partition, resizing.DUTY, resizing.resize, 0.1))
+        tasks.create_task(_repeat(node, partition, resizing.DUTY, resizing.Resizer().work, 0.1))
         tasks.create_task(_repeat(node, partition, resizing.PUBLISHING, resizing.publish, 0.1))
         tasks.create_task(_repeat(node, partition, recounting.DUTY, recounting.recount_stripes, 0.1))
         tasks.create_task(_repeat(node, partition, compacting.DUTY, compacting.compact_stripes, 2.0))
 
 
-async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_s: float) -> None:
+async def _repeat(
+    node: Node,
+    partition: Partition,
+    name: str,
+    duty: Duty,
+    idle_s: float,
+    is_due: Callable[[Partition], bool] | None = None,
+) -> None:
+    """`is_due` cuts an idle duty's pause short."""
     while True:
         pause_s = RETRY_S
         with partition.trouble.attempt(name):
             busy = await duty(node, partition) or not idle_s
             pause_s = 0 if busy else until_tick(idle_s, node.now().wall_ms / 1000)
+            if is_due and pause_s:
+                await partition.rest(pause_s, partial(is_due, partition))
+                pause_s = 0
         await asyncio.sleep(pause_s)
+
+
+def _is_hurried(partition: Partition) -> bool:
+    return partition.state.is_hurried
 
 
 async def _expire(node: Node, partition: Partition) -> bool:

@@ -36,6 +36,7 @@ from kestrel.configure import leader as configuring
 from kestrel.control import api as control_api
 from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
+from kestrel.control.effort import IDLE, LEAST_FREE, Efforts, FreeCores, Usage
 from kestrel.control.pulse import Pulse
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
@@ -53,7 +54,7 @@ from kestrel.net.rpc import Network
 from kestrel.node import duties, log_rereading, other_clocks, relations, upgrading, warming
 from kestrel.node.opening import open_log
 from kestrel.node.probes import answering_probes
-from kestrel.node.report import describe
+from kestrel.node.report import describe, work_of
 from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
@@ -65,6 +66,8 @@ from kestrel.slowpath import loss_api
 from kestrel.sources import endpoint as sources
 from kestrel.storage.wal import Wal
 from kestrel.stripes import service as stripes
+from kestrel.stripes.loading import keep_worker_ready
+from kestrel.stripes.merging import keep_merged
 from kestrel.times import until_tick
 from kestrel.troubles import Troubles
 from kestrel.workers.memory import release_now_and_then
@@ -106,7 +109,7 @@ class Node:
         self.keyring, self.certificates = self._secrets.keyring, certificates
         self.network = Network(config.name, self.keyring, view.resolve, certificates, view.membership)
         self.network.handle(AskObjection, lambda ask: view.membership.objection(ask.peer))
-        self.overload = Overload()
+        self.overload, self.efforts, self._free_cores = Overload(), Efforts(), FreeCores()
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
         self.wal, wal.on_synced = wal, self.replication.wake_all
@@ -175,8 +178,12 @@ class Node:
         await warming.warm_up(self, partition)
 
     def report(self) -> NodeReport:
+        efforts, now = self.efforts, time.monotonic()
+        if efforts.is_due(now):
+            work = {number: work_of(each) for number, each in self.partitions.items()}
+            efforts.update(Usage.measure(self.workers.cpu_s("step"), self.network.counters.messages_received), work)
         partitions = tuple(
-            describe(each, self.files.shortfall(number), self.files.offload(number))
+            describe(each, self.files.shortfall(number), self.files.offload(number), efforts.of_logs.get(number, IDLE))
             for number, each in self.partitions.items()
         )
         alarms = tuple(filter(None, (self.full, self._spot_checks.alarm, self.closed)))
@@ -196,6 +203,8 @@ class Node:
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,
             release=levels.RELEASE,
+            has_room=not efforts.is_loop_full and self._free_cores.share(now) >= LEAST_FREE,
+            refused_bytes_per_s=efforts.refused,
             level=min([self.view.level, *(each.timeline.level for each in self.partitions.values() if each.leading)]),
         )
 
@@ -230,6 +239,8 @@ class Node:
         for work in self.view.run(), self.replication.run(), self.pacer.run(), self.pulse.run(), self._watch_health():
             self.spawn(work)
         self.spawn(self.view.membership.keep_name(lambda: bool(self.network.refusals)))
+        self.spawn(keep_merged(self))
+        self.spawn(keep_worker_ready(self))
         for work in self._secrets.run(), self.workers.retire(), run_control(self), service.serve(self):
             self.spawn(work)
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
+from kestrel.control.effort import FOLLOWER, IDLE, LEADER, STANDBY, Effort, Work
 from kestrel.epochs import orders
 from kestrel.epochs.retention import describe_hold
 from kestrel.partition.screen import describe_exemptions
@@ -18,7 +19,7 @@ if TYPE_CHECKING:
 UNABLE = "this node lacks a counting definition or custom rule that an epoch names; install it and restart the node"
 
 
-def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> PartitionReport:
+def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effort: Effort = IDLE) -> PartitionReport:
     replica, state, timeline, now = partition.replica, partition.state, partition.timeline, partition.node.now()
     alarms, unable = partition.trouble.describe(), state.shortage or UNABLE
     if state.able and not state.able_to_replay:
@@ -32,9 +33,10 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         term=replica.route.term,
         caught_up=partition.caught_up,
         warm=replica.warm,
-        position=timeline.position,
+        position=timeline.position or partition.log.last,
         waiting=(replica.waiting() or replica.why_not_saving(now) or "") if state.able else unable,
         obstacle=replica.obstacle,
+        unanswered=replica.stuck.unanswered,
         alarms=tuple(alarms),
     )
     if not (partition.leading and replica.leader):
@@ -62,7 +64,14 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         epoch=timeline.schedule[-1][1].number,
         background=_describe_replay(partition),
         alarms=tuple(alarms),
+        cores=effort.cores,
+        bytes_per_s=effort.bytes_per_s,
     )
+
+
+def work_of(partition: Partition) -> Work:
+    role = LEADER if partition.leading else STANDBY if partition.fold else FOLLOWER
+    return Work(role, partition.state.total_bytes, partition.fold.click_share if partition.fold else 0.0)
 
 
 def _describe_replay(partition: Partition) -> tuple[str, ...]:

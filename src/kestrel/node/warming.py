@@ -6,9 +6,7 @@ import asyncio
 import contextlib
 import logging
 import math
-import sys
 import time
-from collections.abc import Iterator
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -16,7 +14,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
-from kestrel.fastpath.rebuild import Rebuild
+from kestrel.fastpath.rebuild import Rebuild, short_turns
 from kestrel.fastpath.runs import fetch_runs, keep_up
 from kestrel.fastpath.stripe import StripeState
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
@@ -43,10 +41,8 @@ LEAST_EVENTS_PER_S = 200_000
 _GLANCE_S = 0.05
 NOTED_S = 0.25
 RUNS_EVERY_S = 0.5
-SHORT_TURN_S = 0.0002
 LOOP_TURN_S, LEADERS_TURN_S = 0.01, 0.03
 
-_usual_turns: list[float] = []
 _awaited: list[tuple[Partition, Rebuild]] = []
 """The first gives way for all, or the pauses would add up until followers found this node silent."""
 
@@ -96,11 +92,11 @@ async def warm_up(node: Node, partition: Partition) -> None:
 
 async def _from_archive(node: Node, partition: Partition, rebuild: Rebuild) -> Fold:
     if isinstance(partition.state, StripeState):
-        with _short_turns():
+        with short_turns():
             return await fold_from_archive(node, partition, partition.state, rebuild)
     runs = [*rebuild.runs, *rebuild.lineage.runs]
     await fetch_runs(node.files.fetch, node.files.store, runs, partition.replica.route.nodes)
-    with _short_turns():
+    with short_turns():
         return await with_files(node.files, lambda: asyncio.to_thread(rebuild.from_archive, node.files.store))
 
 
@@ -132,17 +128,6 @@ def _is_large(partition: Partition) -> bool:
     timeline = partition.timeline
     archived = sum(file.rows for file in timeline.own_archives(timeline.settings.dedup_start(timeline.exact_until)))
     return partition.state.unarchived_events + archived > LEAST_EVENTS_PER_S
-
-
-@contextlib.contextmanager
-def _short_turns() -> Iterator[None]:
-    """A rebuild gives up the interpreter lock thousands of times, and a busy loop would keep it for 5 ms each time."""
-    _usual_turns.append(sys.getswitchinterval())
-    sys.setswitchinterval(SHORT_TURN_S)
-    try:
-        yield
-    finally:
-        sys.setswitchinterval(_usual_turns.pop())
 
 
 async def _share_lock(partition: Partition, rebuild: Rebuild) -> None:

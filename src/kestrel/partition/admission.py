@@ -15,6 +15,8 @@ from kestrel.timeline.absences import HELD_ENTRIES, UNREAD_OBJECTS, Absence
 
 UNGATHERED_BYTES = 128 * limits.MIB
 """About 3 s of a busy stripe: enough for a takeover. Beyond it, saving more would only make answers staler."""
+BACKLOGGED_AT = 0.4
+"""Of the most unarchived log. It comes before the half at which everyone's late events are refused."""
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 
@@ -23,6 +25,8 @@ class Pressure(NamedTuple):
 
     level: float
     reason: str
+    is_backlogged: bool = False
+    """Archiving is so far behind that credit is cut. Gateways then refuse the advertiser to blame, and spare others."""
 
 
 def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0) -> Pressure:
@@ -33,7 +37,7 @@ def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: 
         (closing_lag_ms / limits.CLOSING_LAG_MS, "closing: windows are waiting to become exact"),
         (float(bool(node_full)), node_full),
     )
-    return Pressure(*highest)
+    return Pressure(*highest, unarchived > BACKLOGGED_AT * limits.UNARCHIVED_BYTES)
 
 
 class Admitted(NamedTuple):

@@ -21,6 +21,8 @@ class Credits:
         """Bytes by gateway, in this interval."""
         self._shortest_wait_s, self._byte_seconds = math.inf, 0.0
         self._began = -math.inf
+        self.is_backlogged = False
+        """Saving is quick, but the steps that archive it are not keeping up."""
         self._granted: dict[str, int] = {}
         self._default = limits.QUEUED_BYTES_PER_PARTITION
 
@@ -34,7 +36,7 @@ class Credits:
             self._shortest_wait_s = wait_s
 
     def of(self, gateway: str) -> int:
-        return self._granted.get(gateway, self._default)
+        return LEAST_BYTES if self.is_backlogged else self._granted.get(gateway, self._default)
 
     def _review(self, now: float) -> None:
         """Credit that was cut comes back by doubling. All at once, it would bring the queue back too."""

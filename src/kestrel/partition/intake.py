@@ -1,5 +1,6 @@
 """A leader's queue of events, from a gateway's part to its result."""
 
+import asyncio
 from collections import deque
 from collections.abc import Callable
 from itertools import accumulate
@@ -52,6 +53,15 @@ class Intake:
         self.queued: list[Submission] = []
         self._reply, self._credits = reply, Credits()
         self._written: deque[_Written] = deque()
+        self._answered = asyncio.Event()
+
+    async def pass_on(self, arrived_by: float) -> None:
+        """Returns once the parts that arrived by then have their results."""
+        while first := self._written[0].parts[0][1] if self._written else next(iter(self.queued), None):
+            if first.arrived > arrived_by:
+                return
+            self._answered.clear()
+            await self._answered.wait()
 
     def waited(self, now: Now) -> float:
         """For how long the oldest entry has been on its way."""
@@ -68,6 +78,7 @@ class Intake:
 
     def answer(self, submission: Submission, result: Result) -> None:
         self._reply(submission, result, self._credits.of(submission.session.peer))
+        self._answered.set()
 
     def write(
         self,
@@ -78,13 +89,16 @@ class Intake:
         screened: list[Exemptions] | None = None,
     ) -> Exemptions:
         """Writes all that is queued, or the first parts, one for each item of `screened`. Returns what it exempted."""
-        clocks = leader.clocks(now)
+        clocks, self._credits.is_backlogged = leader.clocks(now), load.is_backlogged
         time, senders = clocks.time, leader.replica.watch.senders
         group: _Group = []
         size = 0
         screened = screened or [[]] * len(self.queued)
         queued, self.queued = self.queued[: len(screened)], self.queued[len(screened) :]
         exempted: Exemptions = []
+        if queued and not terms.takes_impressions:  # Nearly always all are clicks, and one look at all is cheaper.
+            are_clicks = Columns.from_rows([each.part.rows for each in queued]).click.all()
+            terms = terms._replace(takes_impressions=bool(are_clicks))
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
             if senders and part.max_time > time:

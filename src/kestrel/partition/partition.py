@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import secrets
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from kestrel import limits, metrics
 from kestrel.cluster import changes
@@ -17,6 +19,7 @@ from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreada
 from kestrel.fastpath.runs import read_runs
 from kestrel.fastpath.state import Bounds, State
 from kestrel.fastpath.stripe import StripeState
+from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import Doubt
@@ -29,12 +32,14 @@ from kestrel.partition.home_clock import HomeClock
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
+from kestrel.partition.resizing import Resizing
 from kestrel.partition.rounds import Rounds
 from kestrel.partition.screen import Exemptions, Scope, Screen
 from kestrel.partition.submit import MOVED, Part, Result
 from kestrel.partition.witness import Witnessing
 from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
+from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
 from kestrel.timeline.stripes import Barrier, is_stripe
 from kestrel.timeline.timeline import Timeline
@@ -61,9 +66,10 @@ SMALL_CHECKPOINT_BYTES = 1 << 20
 STUCK_S = 180.0
 SHUNNED_S = 1800.0
 """A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
+FROZEN_S = 10.0
+"""After so long without a poll, the process has been suspended. That time says nothing about its closings."""
 DEFECT_S = 120.0
 REVIEW_EVERY_S = 2.0
-LOOK_EVERY_S = 0.05
 EARLY_S = 0.5
 """A stripe that is about to open holds events this long before it sends them back, or gateways would flood it."""
 
@@ -88,20 +94,22 @@ class Partition:
         self.replaying = asyncio.Lock()
         self.trouble = Troubles(f"partition {self.number}")
         self.screen = Screen()
-        self.rounds = Rounds()
+        self.rounds, self.resizing = Rounds(), Resizing()
         self.expired_at = node.now().monotonic
         """When the retention floor last rose, or this run began."""
         self._archived_at = self.expired_at
         self._defect = "", 0.0
-        self._review_due_at = 0.0
+        self._review_due_at = self._polled_at = 0.0
         self.rate = Rate()
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
         self._serving: Leader | None = None
         self._duties: asyncio.Task[None] | None = None
         self._warming: asyncio.Task[None] | None = None
+        self._warming_since = 0.0
         self._reading: asyncio.Task[None] | None = None
         """Looks up the next entry's ids on the disk. No entry is applied meanwhile."""
+        self._decoding: checkpoint.Decoding[Timeline] | None = None
         self._recounting: tuple[int, asyncio.Task[None]] | None = None
         self._wanted_warm_until = self._checkpointed = self._stepped = self._shunned_until = self._led_at = 0.0
         self._fold_due_at, self._fold_due_bytes = 0.0, 0
@@ -113,6 +121,7 @@ class Partition:
         self._early: list[Submission] = []
         """Events that have reached a stripe before it opened."""
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._conditions: dict[asyncio.Future[None], Callable[[], bool]] = {}
 
     @property
     def timeline(self) -> Timeline:
@@ -138,6 +147,22 @@ class Partition:
         replica = self.replica
         to_lead = bool(replica.leader or replica.candidate) or replica.plan.nodes[0] == self.node.name
         return to_lead or self._led_at + LEADERLESS_S < self.node.now().monotonic < self._wanted_warm_until
+
+    @property
+    def lost_until(self) -> int:
+        """Whatever has an earlier position comes from before the last accepted loss. 0 if there was none."""
+        loss = self.replica.route.loss
+        return loss.resume if loss and loss.accepted_term else 0
+
+    @property
+    def has_unheard_survivors(self) -> bool:
+        """Whether some of its stripes are from before that loss, and no round has yet found them broken."""
+        return any(each.planned < self.lost_until and not each.broken for each, *_ in self.timeline.spread.seats())
+
+    @property
+    def warming_s(self) -> float:
+        """For how long the present attempt to build a fold has been reading files."""
+        return self.node.now().monotonic - self._warming_since if self._warming else 0.0
 
     def age_ms(self) -> int | None:
         """An upper bound on the age of `timeline.as_of` that no single wrong clock can lower, if there is one."""
@@ -167,7 +192,7 @@ class Partition:
             full = "disk: the followers have no room"
         state = self.state
         ungathered = state.ungathered_bytes if isinstance(state, StripeState) else 0
-        return pressure(self.intake.bytes, state.unarchived_bytes, state.closing_lag_ms, full, ungathered)
+        return pressure(self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, ungathered)
 
     def submit(self, submission: Submission) -> None:
         if self._early or self._is_about_to_open():
@@ -245,22 +270,37 @@ class Partition:
         return self._leader().stamp(self.node.now())
 
     async def until(self, condition: Callable[[], bool]) -> None:
-        """Raises `NotLeader` if the leadership ends first."""
+        """The condition is tried whenever entries have been applied. Raises `NotLeader` if the leadership ends."""
         while not condition():
             self._leader()
-            await asyncio.sleep(LOOK_EVERY_S)
+            self._conditions[waiter := asyncio.get_running_loop().create_future()] = condition
+            try:
+                await waiter
+            finally:
+                del self._conditions[waiter]
+
+    async def rest(self, seconds: float, until: Callable[[], bool]) -> None:
+        """`until`, but for no longer than that."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self.until(until)
+
+    def hurry(self, position: int) -> None:
+        """Has the events up to there archived at once."""
+        self.state.hurry_until = max(self.state.hurry_until, position)
+        self.node.replication.wake(self)
 
     async def archive_all_written(self) -> None:
-        written = self.state.hurry_until = self.log.last
+        self.hurry(written := self.log.last)
         await self.until(lambda: self.state.has_archived(written))
 
-    async def archive_stripes(self, position: int, end: int = END_OF_TIME) -> None:
-        """Returns once the events up to the position, and before that minute, are in the archive or in `tail`."""
+    async def archive_stripes(self, position: int, start: int = 0, end: int = END_OF_TIME) -> None:
+        """Returns once the events up to the position, and in those minutes, are in the archive or in `tail`."""
         spread = self.timeline.spread
-        if end <= self.timeline.exact_until and not any(each.late for each in spread.rounds):
+        if end <= self.timeline.exact_until and not any(each.may_be_late_in(start, end) for each in spread.rounds):
             return
         if spread.rounds and spread.rounds[0].position - spread.rounds[0].events <= position:
-            last = self.state.hurry_until = max(self.state.hurry_until, spread.rounds[-1].position)
+            self.hurry(last := spread.rounds[-1].position)
             await self.until(lambda: self.state.has_archived(last))
 
     async def warm(self) -> None:
@@ -303,8 +343,8 @@ class Partition:
             return False
         if self._serving and (self._serving is not replica.leader or self._serving.stalled):
             self._stop_serving()
-        if self.log.base > self.state.position:
-            self._restart_from_snapshot()
+        if self.log.base > self.state.position and not self._restart_from_snapshot():
+            return True
         behind = not self._folds_later(now) and self._apply(now.monotonic + APPLY_SLICE_S)
         if behind or self._reading:
             self._fold_due_at = 0.0
@@ -323,6 +363,9 @@ class Partition:
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
         if self._checks and leader:
             self._release_checks(leader)
+        for waiter, condition in self._conditions.items():
+            if not waiter.done() and condition():
+                waiter.set_result(None)
         return behind or replica.fitness is not fitness_before
 
     def close(self) -> None:
@@ -332,9 +375,11 @@ class Partition:
         self._submit_early()
 
     def _join(self, route: Route) -> Replica:
-        node = self.node
+        node, now = self.node, self.node.now()
+        if is_stripe(self.number) and route.term == 1:  # A resize waits, and there is no leader to listen for.
+            now = replace(now, monotonic=now.monotonic - timing.SILENCE - 2 * timing.RANK_DELAY)
         incarnation = node.place + secrets.token_hex(8)
-        replica = Replica(node.name, incarnation, self.log, route, node.now(), node.view.machine_of)
+        replica = Replica(node.name, incarnation, self.log, route, now, node.view.machine_of)
         if is_stripe(self.number):
             replica.watch = HomeClock(node.now())
         return replica
@@ -441,7 +486,7 @@ class Partition:
         # A node's partitions all close at once. Events would wait for the disk behind all their checkpoints.
         its_turn = size < SMALL_CHECKPOINT_BYTES or self.node.wal.unsynced_bytes < size
         due = rested or self.log.unarchived_bytes >= CHECKPOINT_GAIN * size
-        if due and its_turn and self.timeline.table.encode_some():
+        if due and its_turn and checkpoint.encode_some(self.timeline):
             self._checkpointed = now.monotonic
             self.log.checkpoint(self.state.snapshot())
 
@@ -456,10 +501,10 @@ class Partition:
         if not (state.able and (replica.should_fold or self._folds_for_readers(now))):
             self._stop_folding()
         elif not state.folding and not self._warming and not behind and state.position >= self.timeline.position:
-            self._warming = self.node.spawn(self.node.warm_up(self))
+            self._warming, self._warming_since = self.node.spawn(self.node.warm_up(self)), now.monotonic
         replica.warm, replica.eligible = state.fold is not None, state.able
         due = state.recount_due()
-        if self._recounting and self._recounting[0] != due:
+        if self._recounting and (self._recounting[0] != due or (self._recounting[1].done() and not state.recount)):
             self._stop_recounting()
         if due and not self._recounting:
             self._recounting = due, self.node.spawn(self.node.recount(self, due))
@@ -476,7 +521,11 @@ class Partition:
         return now.monotonic < self._wanted_warm_until and not costly
 
     def _fitness(self, now: Now) -> Fitness:
-        if not self.leading or not self.timeline.closings:
+        frozen_s, self._polled_at = max(0.0, now.monotonic - self._polled_at - FROZEN_S), now.monotonic
+        self._stepped = min(self._stepped + frozen_s, now.monotonic)
+        timeline = self.timeline
+        barrier_due = timeline.spread.stripes and timeline.settings.closed_until(timeline.time) > timeline.exact_until
+        if not self.leading or not (timeline.closings or barrier_due):
             self._stepped = now.monotonic
         elif now.monotonic - self._stepped > STUCK_S:
             self._shunned_until = now.monotonic + SHUNNED_S
@@ -484,9 +533,17 @@ class Partition:
         ailing = shunned or not ((self.state.able_to_replay and self.state.able_to_recount) or self.state.is_opening)
         return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)
 
-    def _restart_from_snapshot(self) -> None:
+    def _restart_from_snapshot(self) -> bool:
+        """Returns whether it has. A long list of files takes several turns, in which the old state has no fold."""
         self._stop_folding()
-        self.state = self._read_checkpoint()
+        if is_stripe(self.number) or not (snapshot := self.log.snapshot()):
+            self.state = self._read_checkpoint()
+            return True
+        if self._decoding is None or self._decoding.state is not snapshot.state:
+            self._decoding, self.replica.warm = checkpoint.Decoding(snapshot.state, Timeline), False
+        if timeline := self._decoding.some():
+            self.state, self._decoding = State(timeline.settings, timeline), None
+        return timeline is not None
 
     def _read_checkpoint(self) -> State:
         cluster, snapshot = self.node.view.cluster, self.log.snapshot()
@@ -510,15 +567,17 @@ class Partition:
         self._duties.add_done_callback(self._duties_ended)
         self._serving = self._duties = self._changing = self._adopting = None
         self.intake.give_up()
+        if isinstance(self.state, StripeState):  # If it led again, it would take all since for not yet gathered.
+            self.state.gathered = 0
         lost = f"{self.node.name} stopped leading partition {self.number}"
         for proposal in self._proposals.values():
             if not proposal.done():
                 proposal.set_exception(Unconfirmed(lost))
-        for _, _, check in self._checks:
-            if not check.done():
-                check.set_exception(NotLeader(lost))
+        for waiter in (*(check for _, _, check in self._checks), *self._conditions):
+            if not waiter.done():
+                waiter.set_exception(NotLeader(lost))
         self.rounds.end(lost)
-        self._proposals, self._checks, self.rounds = {}, [], Rounds()
+        self._proposals, self._checks, self.rounds, self.resizing = {}, [], Rounds(), Resizing()
         self.trouble, self.screen = Troubles(f"partition {self.number}"), Screen()
 
     def _duties_ended(self, _: object) -> None:

@@ -25,7 +25,7 @@ def archived(timeline: Timeline, request: Archived) -> int:
 
 def _in_stripe(timeline: Timeline, number: int, first: int, last: int) -> tuple[int, list[Absence]]:
     spread = timeline.spread
-    known = [*spread.stripes, *(each for each in spread.ended if last <= each.archived)]
+    known = [*(seat.stripe for seat in spread.seats()), *(each for each in spread.ended if last <= each.archived)]
     stripe = next((each for each in known if each.number == number and each.planned < first), None)
     if stripe is None or any(after < end < before for after, before in stripe.lost for end in (first, last)):
         raise Conflict(_LOST)

@@ -9,9 +9,10 @@ from collections import defaultdict
 
 from msgspec import Struct
 
-from kestrel import metrics
+from kestrel import levels, metrics
 from kestrel.cluster import layouts, unreached
 from kestrel.errors import Damaged, KestrelError
+from kestrel.log.grace import Grace
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
 from kestrel.net.session import Session
@@ -59,6 +60,7 @@ class Replication:
     def __init__(self, node: Host) -> None:
         self.node = node
         self.partitions: dict[int, Partition] = {}
+        self.takeovers = 0
         self._loop = asyncio.get_running_loop()
         self._woken: dict[Partition, bool] = {}
         """True if more has changed than the replica itself."""
@@ -86,7 +88,7 @@ class Replication:
         self.node.spawn(self._retire())
         self.node.spawn(keep_witnessed(self.partitions, self.node.view.settings.partitions))
         try:
-            now = self.node.now()
+            now, grace = self.node.now(), Grace()
             while True:
                 self.poll_all()
                 steady = all(partition.replica.is_steady(now) for partition in self.partitions.values())
@@ -95,6 +97,9 @@ class Replication:
                 due, now = now.monotonic + pause_s, self.node.now()
                 metrics.LOOP_LAG_SECONDS.observe(lag_s := max(0.0, now.monotonic - due))
                 self.node.overload.observe(lag_s, now.monotonic)
+                grace_s = grace.observe(lag_s, now.monotonic) if self.node.view.level >= levels.NEWEST else 0.0
+                for partition in self.partitions.values():
+                    partition.replica.grace_s = grace_s
         finally:
             self.close()
 
@@ -279,6 +284,7 @@ class Replication:
                     self._asking.add(partition.number)
                     self.node.spawn(self._ask(partition, request))
             replica.meta_requests.clear()
+            self.takeovers, replica.takeovers = self.takeovers + replica.takeovers, 0
             self.node.view.learn(replica.route)
         for peer, messages in outgoing.items():
             self._send(peer, messages)

@@ -1,11 +1,14 @@
 """What a spread partition's leader shares between its readers and its duties. See `docs/stripes.md`."""
 
 import asyncio
+import contextlib
 
 from kestrel.errors import NotLeader, Unavailable
 
 PATIENCE_S = 3.0
 """Long enough for a stripe's takeover."""
+RUNNING_S = 0.15
+"""Nearly all rounds end within this. Streams don't wait for the others, and so still show new clicks."""
 
 
 class Rounds:
@@ -14,27 +17,35 @@ class Rounds:
     def __init__(self) -> None:
         self.wanted = asyncio.Event()
         """A reader is waiting for a round that has not begun."""
-        self.warm: set[int] = set()
-        """The planned stripes whose leaders have caught up with the archive."""
         self.switching = 0
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
-        self.unspread_until = 0.0
-        """An epoch that can't be counted on stripes is waiting, and none are wanted before this moment."""
-        self._begun = 0
+        self.failing_since: float | None = None
+        """On a stripe: all its reports since then have failed."""
+        self._begun = self._completed = 0
         self._waiters: dict[asyncio.Future[None], int] = {}
 
     async def await_complete(self) -> None:
         """Returns once a round that began after this call has gathered all that the stripes had saved."""
-        waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = self._begun
         self.wanted.set()
         try:
-            async with asyncio.timeout(PATIENCE_S):
-                await waiter
+            await self._await_later_than(self._begun, PATIENCE_S)
         except TimeoutError:
             raise Unavailable(
                 "a log that this partition is spread over does not answer; see `kestrel status`"
             ) from None
+
+    async def await_running(self) -> None:
+        """Gives a round that is under way a moment to end. A stream's update would otherwise just miss it."""
+        if self._completed < self._begun:
+            with contextlib.suppress(TimeoutError):
+                await self._await_later_than(self._completed, RUNNING_S)
+
+    async def _await_later_than(self, number: int, most_s: float) -> None:
+        waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._waiters[waiter] = number
+        try:
+            async with asyncio.timeout(most_s):
+                await waiter
         finally:
             del self._waiters[waiter]
 
@@ -45,11 +56,13 @@ class Rounds:
 
     def complete(self) -> None:
         """For the round that began last."""
+        self._completed = self._begun
         for waiter, begun in self._waiters.items():
             if begun < self._begun and not waiter.done():
                 waiter.set_result(None)
 
     def end(self, cause: str) -> None:
+        self._completed = self._begun
         self.wanted.clear()
         for waiter in self._waiters:
             if not waiter.done():

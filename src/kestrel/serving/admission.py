@@ -21,7 +21,7 @@ LONG_READ = 16
 """What opening a stream costs, or a read that needs a replica's worker."""
 FAIR_SHARE = 4 * LONG_READ
 """An advertiser that has lately asked for less is never refused. That costs nearly as much as an answer."""
-LAST_REFUSAL_S = 0.8
+LAST_REFUSAL_S = 0.7
 """A 429 is due within a second of its request. A read whose refusal would come later waits its turn instead."""
 UNIT_BYTES = 16 * 1024
 """An answer costs a poll more for each of these."""

@@ -73,6 +73,10 @@ class Channel(ABC):
         return in_use or bool(self._memory.used.get(self))
 
     @property
+    def streams(self) -> int:
+        return 0
+
+    @property
     @abstractmethod
     def waiting(self) -> int:
         """How many readers wait for the next fetch."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from typing import Annotated
 from zoneinfo import ZoneInfo
@@ -119,6 +119,10 @@ def _tag_of(windows: bytes) -> bytes:
     return tag.text
 
 
+Ask = Callable[[ReadCounts], Awaitable[tuple[Counts, float]]]
+"""As `source.ask`."""
+
+
 class _Answer:
     """What depends on the age is made anew if its write is held up."""
 
@@ -182,14 +186,13 @@ class _Answer:
 
 
 async def get(
-    node: Asker, request: Request, after: int | None, is_poll: bool, haste: Haste = PROMPT
+    node: Asker, request: Request, after: int | None, is_poll: bool, ask: Ask | None = None
 ) -> Response | Download:
+    """`ask` may stand between this read and its replica."""
     advertiser, form = request.advertiser, request.choice("format", "json", "csv")
-    read = ReadCounts(
-        query_of(request), form == "csv", haste, partition=partition_of(advertiser, node.view.settings.partitions)
-    )
-
-    counts, began = await source.ask(node, read, Counts, after)
+    partition = partition_of(advertiser, node.view.settings.partitions)
+    read = ReadCounts(query_of(request), form == "csv", partition=partition)
+    counts, began = await (ask(read) if ask else source.ask(node, read, Counts, after))
     source.check_cursor(read.partition, after, counts.watermark)
     answer, rest = _Answer(request, counts, began, read.csv, is_poll), counts.rest
     if rest is None or answer.is_known():

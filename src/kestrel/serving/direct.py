@@ -1,7 +1,8 @@
 """The replica's side of `GET /v1/counts`. It weighs a read before doing it, and does it in the cheapest place.
 
-A tiny one is answered on the loop, a small one by the `read` worker, and any other by the `scan` worker. Both workers
-are shared fairly among advertisers, and a snapshot is taken only when its turn has come.
+A tiny one is answered on the loop, a small one by the `read` worker, one with few counts in many windows by the
+`series` worker, and any other by the `scan` worker. All are shared fairly among advertisers, and a snapshot is taken
+only when its turn has come.
 """
 
 from __future__ import annotations
@@ -20,8 +21,9 @@ from kestrel.archive.query import TooMany, too_many
 from kestrel.counting.cells import Cells
 from kestrel.counting.fold import Fold
 from kestrel.counting.spaces import Space
-from kestrel.errors import Invalid
-from kestrel.serving import source
+from kestrel.errors import Invalid, Overloaded
+from kestrel.overload import REFUSE_AFTER_S
+from kestrel.serving import calendar, source
 from kestrel.serving.counts import Counts, DropRest, KeepRest, ReadCounts, ReadRest, Rest
 from kestrel.serving.exact import SMALL_ROWS, decode_windows, read_sums, source_of
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -40,9 +42,13 @@ from kestrel.workers.fair import PROMPT
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
+    from kestrel.workers.pool import Lane
 
 TOPS, EXPORTS = "tops", "exports"
 """Each gets half of the `scan` worker, so that a large advertiser's dashboard waits for one export at most."""
+SERIES_WINDOWS = 1500
+"""A day by the minute. The `scan` worker takes one job at a time, which on a busy node is two a second."""
+SLOW_ROUND_S = REFUSE_AFTER_S / 2
 TINY_ROWS = 500
 """Working on so many counts costs the loop less than a trip to a worker would."""
 REST_AFTER_COPY = 3
@@ -73,10 +79,14 @@ class DirectReads:
     def __init__(self, node: Host) -> None:
         self._node, self._held, self._sums = node, HeldAnswers(), Sums()
         self._sharing = Sharing[tuple[Counts, float]]()
+        self._awaiting_round: dict[str, list[float]] = {}
+        """By advertiser, when each read came that waits for a spread partition's round."""
 
     async def read(self, read: ReadCounts) -> Counts:
         began, query = time.monotonic(), read.query
-        partition = await source.partition_for(self._node, read, query.edges[-1])
+        partition = await self._partition_for(read, began)
+        if time.monotonic() > began + REFUSE_AFTER_S:  # After so late a refusal, the gateway would only ask again.
+            read = replace(read, haste=read.haste._replace(overdue_s=max(read.haste.overdue_s, REFUSE_AFTER_S)))
         _check_view(partition, query)
         if query.steps is None and not query.view and (live := _live_rows(partition, query)) <= SMALL_ROWS // 4:
             with contextlib.suppress(TooMany):
@@ -92,24 +102,46 @@ class DirectReads:
             self._held.check_room(query.advertiser)
         key = partition, msgspec.msgpack.encode(replace(read, haste=PROMPT))
 
+        async def write(lane: Lane) -> tuple[Counts, float]:
+            if not is_top:
+                self._held.check_room(query.advertiser)
+            share = self._sharing.begin(key)
+            counts = await with_new_snapshots(lambda: self._large(partition, read, began, lane))
+            if counts.rest is None:  # Each piece can be taken only once.
+                share((counts, began))
+            return counts, began
+
         async def scan() -> tuple[Counts, float]:
-            async with self._node.workers.turn_in_group(
-                "scan", TOPS if is_top else EXPORTS, query.advertiser, read.haste
-            ):
-                if not is_top:
-                    self._held.check_room(query.advertiser)
-                share = self._sharing.begin(key)
-                counts = await with_new_snapshots(lambda: self._large(partition, read, began))
-                if counts.rest is None:  # Each piece can be taken only once.
-                    share((counts, began))
-                return counts, began
+            workers = self._node.workers
+            if _may_be_sparse(partition, query):
+                with contextlib.suppress(TooMany):
+                    async with workers.turn("series", query.advertiser, read.haste):
+                        return await write("series")
+            async with workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser, read.haste):
+                return await write("scan")
 
         counts, first_began = await self._sharing.run(key, scan)
         return replace(counts, waited_s=counts.waited_s + first_began - began)
 
+    async def _partition_for(self, read: ReadCounts, now: float) -> Partition:
+        """A flood is refused before a slow round. After it, all its reads would be too old, and have to be served."""
+        local, name, end = self._node.partitions.get(read.partition), read.query.advertiser, read.query.edges[-1]
+        if read.at_least is not None or local is None or not local.timeline.spread.stripes:
+            return await source.partition_for(self._node, read, end)
+        waiting = self._awaiting_round.setdefault(name, [])
+        if len(waiting) >= limits.WAITING_READS_EACH and now > waiting[0] + SLOW_ROUND_S and not read.haste.overdue_s:
+            raise Overloaded(f"this advertiser has {len(waiting)} long reads waiting; try again shortly")
+        waiting.append(now)
+        try:
+            return await source.partition_for(self._node, read, end)
+        finally:
+            waiting.remove(now)
+            if not waiting:
+                del self._awaiting_round[name]
+
     async def choose_top(self, request: ChooseTop) -> Chosen:
         timeline = (await source.partition_for(self._node, request, END_OF_TIME)).timeline
-        start = max(first_minute(request.start, timeline.floor, timeline.time), timeline.floor)
+        start = max(first_minute(request.start, timeline.counts_floor, timeline.time), timeline.counts_floor)
         if start >= (end := timeline.settings.first_unreached(timeline.time)):
             return Chosen(())
         query = Query(request.advertiser, request.campaign, [start, end], True, Top(request.count), view=request.view)
@@ -148,14 +180,14 @@ class DirectReads:
             text, ranked = await read_files(self._node, partition, "read", (), write_small, taken, exact, read.csv)
         return Counts(mark, text, waited_s, ranked)
 
-    async def _large(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
+    async def _large(self, partition: Partition, read: ReadCounts, began: float, lane: Lane) -> Counts:
         _check_size(_live_rows(partition, read.query), read.query)
         cells = await _copy_cells(partition, read.query)
         waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
         check_readable(partition.timeline, read.query.edges[0], read.query.edges[-1])
         fields, captured = _check_view(partition, read.query), capture(partition.timeline, read.query, cells)
-        job = write_large, captured, read.csv
-        written, ranked, tag = await read_files(self._node, partition, "scan", captured.blocks, *job)
+        job = write_large, replace(captured, most_rows=SMALL_ROWS) if lane == "series" else captured, read.csv
+        written, ranked, tag = await read_files(self._node, partition, lane, captured.blocks, *job)
         first, *others = cast(list[bytes], written)
         rest = Rest(self._node.name, self._held.hold(read.query.advertiser, others), len(others)) if others else None
         return Counts(mark, first, waited_s, ranked, rest, tag, fields)
@@ -198,6 +230,12 @@ def _is_tiny(read: ReadCounts, live: int, exact: list[Exact]) -> bool:
     """Plain JSON takes the exact windows' text as it is, but for the last, to which live counts may be added."""
     parsed = exact if read.csv or read.query.top is not None else exact[-1:]
     return live + sum([len(each.campaigns) for each in parsed]) // SHORTEST_ROW_BYTES <= TINY_ROWS
+
+
+def _may_be_sparse(partition: Partition, query: Query) -> bool:
+    if query.steps is None or query.view or _live_rows(partition, query) > SMALL_ROWS // 4:
+        return False
+    return calendar.estimate(query.edges[0], query.edges[-1], query.steps[0]) <= SERIES_WINDOWS
 
 
 def _live_rows(partition: Partition, query: Query) -> int:

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import replace
 from functools import partial
 from urllib.parse import unquote
@@ -14,6 +14,7 @@ from urllib.parse import unquote
 from kestrel import limits
 from kestrel.errors import KestrelError
 from kestrel.http.api import Endpoint, Head, Waiter
+from kestrel.http.arrivals import client_of
 from kestrel.http.messages import Request
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Token
@@ -27,6 +28,7 @@ POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
 """How the requests begin that a serving process answers."""
 _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
 _split_at_range = re.compile(rb"(?:(?<=&)|(?<=^GET /v1/counts\?))from=([\w:%-]+)&to=([\w:%-]+)(?=[& ]|\Z)").split
+_find_advertiser = re.compile(rb"[?&]advertiser=([^& ]*)").search
 _KNOWN_BYTES = 32 * limits.MIB
 _ENTRY_BYTES = 1500
 _READ_BYTES = 2 * limits.MIB
@@ -103,8 +105,13 @@ class KnownPolls:
 
     def _watch(self, watching: bool) -> None:
         if watching != self._watching:
-            loop, self._watching = asyncio.get_running_loop(), watching
-            loop.add_reader(self.batch.fileno(), self._read) if watching else loop.remove_reader(self.batch.fileno())
+            self._watching, loop, descriptor = watching, asyncio.get_running_loop(), self.batch.fileno()
+            loop.add_reader(descriptor, self._read) if watching else loop.remove_reader(descriptor)
+
+
+def reader_of(data: bytes) -> Hashable:
+    """Its token and advertiser, unchecked. None for a stream, which would come back on a new connection."""
+    return None if data.startswith(STREAMS) else (client_of(data), (found := _find_advertiser(data)) and found[1])
 
 
 def _key_of(data: bytes) -> tuple[_Key, int | None]:

@@ -1,5 +1,6 @@
 """Large answers, which a worker keeps in columns until they are written."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
@@ -34,6 +35,8 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
 PIECE_BYTES = 512 * limits.KIB
+_ROWS_IN_BATCH = 100
+"""Reading from a block at all takes about as long as writing this many counts."""
 
 
 class Capture(Struct, frozen=True):
@@ -45,11 +48,13 @@ class Capture(Struct, frozen=True):
     blocks: list[FileRef]
     cells: dict[int, dict[Space, Cells]]
     """Of the provisional minutes."""
+    most_rows: float = math.inf
+    """The job raises `TooMany` once it has done the work of reading so many counts."""
 
 
 def capture(timeline: Timeline, query: Query, cells: dict[int, dict[Space, Cells]]) -> Capture:
     start, end = query.edges[0], query.edges[-1]
-    return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), cells)
+    return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end, bool(query.view)), cells)
 
 
 def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[PickleBuffer], int | None, bytes]:
@@ -125,11 +130,19 @@ def _open(stack: ExitStack, store: FileStore, captured: Capture, view: str, over
     query, timeline, scans = captured.query, captured.timeline, {}
     found = chain([Space(view)], *map(spaces_in, store.need(captured.blocks)), *captured.cells.values())
     subject = query.advertiser, None if view else query.campaign
+    room = captured.most_rows
+
+    def charge(rows: int) -> None:
+        nonlocal room
+        if (room := room - rows - _ROWS_IN_BATCH) < 0:
+            raise too_many(int(captured.most_rows))
+
     for space in {space for space in found if space.view == view}:
         live = {minute: cells[space] for minute, cells in captured.cells.items() if space in cells}
         known = stack.enter_context(remembering(*subject, space))
         scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed
         scans[space] = Scan(store, captured.blocks, timeline.schedule, *scope)
+        scans[space].on_read = charge
     return scans
 
 
@@ -178,22 +191,31 @@ def _windows(
 ) -> Iterator[bytes]:
     """`totals` is empty unless some names are left out of the rows."""
     bounds = {space: each.window.searchsorted(np.arange(len(query.edges))).tolist() for space, each in rows.items()}
-    for index in range(len(query.edges) - 1):
+    filled = {*summed, *overflows}
+    for starts in bounds.values():
+        filled.update(np.flatnonzero(np.diff(starts)).tolist())
+    for windows in totals.values():
+        filled.update(np.flatnonzero(windows.any(axis=0)).tolist())
+
+    def text_of(index: int) -> bytes:
         shown, rest = {}, {space: each[:, index] for space, each in totals.items()}
         for space, each in rows.items():
             own = slice(*bounds[space][index : index + 2])
             counts, named = each.counts[:, own], map(names[space].__getitem__, each.campaign[own].tolist())
             shown[space] = dict(zip(named, zip(*counts.tolist(), strict=True), strict=True))
-            if space in rest:
-                rest[space] = rest[space] - counts.sum(axis=1)
+            if space in rest:  # A view can have more than its campaign where that one's block was given up.
+                rest[space] = (rest[space] - counts.sum(axis=1)).clip(0)
         tallies = tallies_of(shown) | tallies_of({space: {OVERFLOW: each.tolist()} for space, each in rest.items()})
         if index in summed:
             tallies = {name: tally.summing(summed[index]) for name, tally in tallies.items()}
         other = tallies.pop(OVERFLOW, Tally())
         if query.view:
-            yield render.view_rows(tallies, other, index in overflows)
-        else:
-            yield with_other(msgspec.json.encode(tallies), other) if totals else msgspec.json.encode(tallies)
+            return render.view_rows(tallies, other, index in overflows)
+        return with_other(msgspec.json.encode(tallies), other) if totals else msgspec.json.encode(tallies)
+
+    empty = b""
+    for index in range(len(query.edges) - 1):
+        yield text_of(index) if index in filled else (empty := empty or text_of(index))
 
 
 def _pieces(texts: Iterable[bytes]) -> Iterator[bytes]:

@@ -59,6 +59,8 @@ class Poll(Struct, eq=False):
     after: int | None
     waiter: Waiter
     arrived: float
+    is_unconfirmed: bool = False
+    """Only a replica has let it pass, so its answer is stale even if the leader supplies the windows."""
 
     @property
     def advertiser(self) -> str:

@@ -109,6 +109,8 @@ class PollChannel(Channel):
             position, waiting = update.watermark.position, passed
             passed = [poll for poll in waiting if poll.after is not None and poll.after <= position]
             self._checking = [poll for poll in waiting if poll.after is None or poll.after > position]
+            for poll in passed:
+                poll.is_unconfirmed = True
         polls, self._confirmed = self._confirmed + passed, []
         self._answer(polls)
 
@@ -121,7 +123,8 @@ class PollChannel(Channel):
     def _answer_ready(self) -> None:
         room = _AT_ONCE
         while self.ready and room > 0 and (cache := self._cache) is not None:
-            if not (poll := self.ready.popleft()).answer(cache, cache.moment):
+            poll = self.ready.popleft()
+            if not poll.answer(cache, _of_unknown_age(cache) if poll.is_unconfirmed else cache.moment):
                 self._fill(poll, cache)
             room -= poll.question.cost
         if self.ready:
@@ -179,13 +182,17 @@ class PollChannel(Channel):
     def _answer_stale(self, poll: Poll) -> bool:
         if (cache := self._cache) is None or poll.after is None or poll.after > cache.mark.position:
             return False
-        return poll.answer(cache, Moment(replace(cache.mark, age_ms=None), 0))
+        return poll.answer(cache, _of_unknown_age(cache))
 
     def _give_up(self, poll: Poll, error: KestrelError) -> None:
         if self._answer_stale(poll):
             return
         self._passes -= poll.after is not None
         poll.question.pass_on(poll) if poll.after is not None and self._passes >= 0 else poll.fail(error)
+
+
+def _of_unknown_age(cache: Cache) -> Moment:
+    return Moment(replace(cache.mark, age_ms=None), 0)
 
 
 def _patience(poll: Poll) -> float:

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
@@ -56,6 +58,8 @@ logger = logging.getLogger(__name__)
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
 _GATHER_S = 0.003
 """The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
+_SLICE_S = 0.004
+"""Fetches are answered for this long without a break. On a busy loop, each break takes a whole turn."""
 _AT_ONCE = 128
 _VIEW_ROW_BYTES = 800
 """A view's row takes as long to render as this much of campaigns."""
@@ -86,13 +90,18 @@ class _Publisher:
     async def _answer_all(self, partition: int, confirm: bool, on_tick: bool) -> None:
         if confirm and on_tick:
             await asyncio.sleep(_GATHER_S)
+        elif not confirm:
+            with contextlib.suppress(NotLeader):
+                await self._node.leading(partition).rounds.await_running()
         waiting = self._waiting.pop((partition, confirm))
         may_answer = not confirm or await _still_leads(self._node, partition)
+        until = time.monotonic() + _SLICE_S
         for session, number, fetch in waiting:
             outcome = self._node.closed or (self._answer(fetch) if may_answer else None)
             session.send(Fetched(number, outcome))
-            if isinstance(outcome, Update) and outcome.windows and len(waiting) > 1:
+            if time.monotonic() > until:
                 await asyncio.sleep(0)
+                until = time.monotonic() + _SLICE_S
 
     def _answer(self, fetch: Fetch) -> Update | None:
         try:
@@ -134,7 +143,7 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
     if since and since < feed.revised:
         amended, doubtful = feed.amended(since), feed.overtaken(since)
     if since and (amended is None or since < feed.disputed):
-        blocks = visible_blocks(timeline, timeline.floor, timeline.exact_until)
+        blocks = visible_blocks(timeline, timeline.counts_floor, timeline.exact_until)
         doubtful += joined((block.start, block.end) for block in blocks if block.version > since)
         doubtful += [
             (span.start, span.end) for span in timeline.spans if span.version > since and span.cause == "close"

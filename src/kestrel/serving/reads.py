@@ -8,7 +8,9 @@ import time
 from collections.abc import Callable
 from functools import lru_cache, partial
 
+import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels, limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
@@ -17,14 +19,16 @@ from kestrel.http.messages import Feed, Reply, Request, Response, problem
 from kestrel.names import partition_of
 from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
-from kestrel.serving.admission import LONG_READ, SHEDDING_PER_S, Admission, Read
+from kestrel.serving.admission import LAST_REFUSAL_S, LONG_READ, SHEDDING_PER_S, Admission, Read
 from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Memory
+from kestrel.serving.counts import Counts, ReadCounts
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject, selection_of
 from kestrel.serving.poll import MOST_WINDOWS, Poll, Question
 from kestrel.serving.polling import PollChannel
 from kestrel.serving.rounds import Rounds
+from kestrel.serving.sharing import Sharing
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
 from kestrel.serving.throttle import Throttle
@@ -32,6 +36,7 @@ from kestrel.serving.tops import LARGEST_TOP, Tops
 from kestrel.serving.windows import Top
 from kestrel.settings import MINUTE_MS
 from kestrel.times import now_ms
+from kestrel.workers.fair import Haste
 
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
@@ -72,7 +77,7 @@ class Reads:
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
         """By partition, and whether it stands by for readers with a cursor while the usual one is stalled."""
         self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(shedding_per_s), Tops(host)
-        self._throttle = Throttle()
+        self._throttle, self._sharing = Throttle(), Sharing[tuple[Counts, float]]()
         self.rounds = rounds = Rounds(host)
         rounds.before.append(self._admit_waiting)
         rounds.overload.watch(self._admission.wait_s)
@@ -114,9 +119,22 @@ class Reads:
 
     async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
         is_poll = _is_plain(request) and request.minute("to") - request.minute("from") <= MOST_WINDOWS
-        read = partial(counts.get, self._host, request, after, is_poll)
-        kind = "top" in request.query, counts.query_of(request).steps is None  # These choose its queue at the leader.
-        return await self._throttle.run(request.advertiser, kind, read, arrived)
+        return await counts.get(self._host, request, after, is_poll, partial(self._ask, after, arrived))
+
+    async def _ask(self, after: int | None, arrived: float, read: ReadCounts) -> tuple[Counts, float]:
+        """A stall makes hundreds of a crowd's reads too old to be refused. Equal ones then take one answer."""
+        key, query = (msgspec.msgpack.encode(read), after), read.query
+        kind = query.top is not None, query.steps is None  # These choose its queue at the leader.
+
+        async def ask(haste: Haste) -> tuple[Counts, float]:
+            share = self._sharing.begin(key)
+            answer = await source.ask(self._host, replace(read, haste=haste), Counts, after)
+            if answer[0].rest is None:  # Each piece can be taken only once.
+                share(answer)
+            return answer
+
+        in_turn = partial(self._throttle.run, query.advertiser, kind, ask, arrived)
+        return await self._sharing.run(key, in_turn, lambda: time.monotonic() > arrived + LAST_REFUSAL_S)
 
     async def stream(self, request: Request) -> Feed:
         self._check_level(request)

@@ -104,6 +104,8 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     """Every replay up to this epoch has switched here, or was cancelled."""
     lag_ms: Annotated[int, levels.NEW] = 0
     """How far a spread partition's gathering trails its log time."""
+    without_records: Annotated[int, levels.NEW] = 0
+    """For how many minutes from `floor` on the counts have outlasted their raw records."""
 
     @property
     def as_of(self) -> int:
@@ -119,7 +121,8 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
             f',"as_of":"{format_time(self.as_of)}","stale":{_boolean(is_stale(age_ms))},'
             f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
-            f'"floor":"{format_minute(self.floor)}"{replayed},"windows":['
+            f'"floor":"{format_minute(self.floor)}","raw_floor":"{format_minute(self.floor + self.without_records)}"'
+            f'{replayed},"windows":['
         ).encode()
 
 

@@ -25,8 +25,12 @@ CROWD = 8
 fetches reach a leader together, and share one check. `journal/cost-of-readers.md` has what shorter rounds cost."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
 """The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
+FASTEST_UPDATE_S = 0.1
+"""For streams that are few enough to be cheap. It is also the time between a spread partition's rounds."""
 _UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Level.EVENTS: 0.15}
 """What a second at each level adds to that time, so that it settles at the least that the machine can afford."""
+CHEAP_MESSAGES_PER_S = 1000
+"""They take a few percent of a core. So strain slows a process's streams no further, and a few streams not at all."""
 FETCH_TIMEOUT_S = 10.0
 
 _WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, and then their writes, took.", "stage")
@@ -56,6 +60,8 @@ class Rounds:
         self.overload = Overload()
         """Of this process. Its signal is how late the rounds are."""
         self.machine = Level.NONE
+        self.strain = 0.0
+        """The node's, from 0 to 1."""
         self._woken = asyncio.Event()
         self.wake = self._woken.set
         self._timer: asyncio.TimerHandle | None = None
@@ -89,9 +95,15 @@ class Rounds:
         if update := now > self._update_at - TICK_S / 2:
             change = _UPDATE_CHANGE[max(self.machine, self.overload.level)] * self._update_s
             self._update_s = min(max(self._update_s + change, UPDATE_S), SLOWEST_UPDATE_S)
-            self._update_at = now + _until(self._update_s)
+            self._update_at = now + _until(self._period_s())
         in_use = [channel for channel in self.channels if channel.review(now, update)]
         self._review_at = min(self._update_at, now + _until(UPDATE_S)) if in_use else 0.0
+
+    def _period_s(self) -> float:
+        cheap_s = sum(channel.streams for channel in self.channels) / CHEAP_MESSAGES_PER_S
+        if cheap_s <= FASTEST_UPDATE_S and self.overload.level < Level.READS:
+            return FASTEST_UPDATE_S if self.machine < Level.EVENTS else UPDATE_S
+        return max(self._update_s, min(cheap_s, UPDATE_S + self.strain * (SLOWEST_UPDATE_S - UPDATE_S)))
 
     def _fetch(self, now: float, on_tick: bool) -> bool:
         """Returns whether a channel has waited since before this round, or can't reach its leader."""

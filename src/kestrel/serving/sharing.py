@@ -1,4 +1,4 @@
-"""Lets equal reads that wait for a worker share one answer.
+"""Lets equal reads that wait share one answer.
 
 Reads that are too old to be refused in time must all be served, and a crowd often asks for the same few things.
 """
@@ -14,12 +14,12 @@ class Sharing(Generic[T]):
     def __init__(self) -> None:
         self._waiting: dict[Hashable, set[Callable[[T], None]]] = {}
 
-    async def run(self, key: Hashable, read: Callable[[], Awaitable[T]]) -> T:
-        """Gives `read` up if an equal one that began its work after this call has an answer first."""
+    async def run(self, key: Hashable, read: Callable[[], Awaitable[T]], wants: Callable[[], bool] = lambda: True) -> T:
+        """Gives `read` up if an equal one that began its work after this call has an answer first, if `wants`."""
         shared: list[T] = []
 
         def take(answer: T) -> None:
-            if not shared:
+            if not shared and wants():
                 shared.append(answer)
                 deadline.reschedule(0)
 

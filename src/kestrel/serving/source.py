@@ -137,8 +137,8 @@ def watermark(partition: Partition, read: Read | None = None) -> Watermark:
     timeline = partition.timeline
     age_ms = partition.age_ms() if partition.leading and (read is None or read.at_least is None) else None
     lost, replayed = tuple(timeline.lost), timeline.last_replay - (timeline.replay is not None)
-    reach = timeline.position, timeline.time, timeline.exact_until, timeline.floor
-    return Watermark(*reach, age_ms, lost, replayed, timeline.time - timeline.as_of)
+    reach = timeline.position, timeline.time, timeline.exact_until, timeline.counts_floor
+    return Watermark(*reach, age_ms, lost, replayed, timeline.time - timeline.as_of, timeline.floor - reach[-1])
 
 
 async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:

@@ -1,6 +1,6 @@
 """Windows of counts as a table, for CSV answers and for every format of `kestrel export`. Pure."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 from decimal import Decimal
 from operator import itemgetter
@@ -18,7 +18,8 @@ _FIGURES = {"count": int, "invalid": int, "sum": Decimal, "missing": int}
 _VIEW_FLAGS = {"other": bool, "overflow": bool}
 _ADDED_BY_WRITERS = ("as_of", "stale", "incomplete")
 _NO_EVENTS = dict.fromkeys(COUNT_NAMES, 0)
-_NONE_OF_THE_TYPE = {"count": 0, "invalid": 0}
+_NO_TYPES: Json = {}
+_BUILT_IN = {"impression": slice(0, 4, 2), "click": slice(1, 4, 2)}
 _counts_of = itemgetter(*COUNT_NAMES)
 
 
@@ -52,7 +53,15 @@ class Table(Struct, frozen=True):
 
     def counts(self, tally: Json) -> Row:
         """Its cells for `count_columns`."""
-        return (*_counts_of(tally), *_cells(tally, self._figures())) if self.types else _counts_of(tally)
+        cells: Row = _counts_of(tally)
+        for name, is_summed in self.types.items():
+            if own := tally.get("types", _NO_TYPES).get(name):
+                cells += own["count"], own["invalid"]
+            else:
+                cells += cells[_BUILT_IN[name]] if name in _BUILT_IN else (0, 0)
+            if is_summed:  # These are null where the row has no events of the type, or its minutes have no sum.
+                cells += (own.get("sum"), own.get("missing")) if own else (None, None)
+        return cells
 
     def _figures(self) -> list[tuple[str, str]]:
         return [(name, figure) for name, summed in self.types.items() for figure in [*_FIGURES][: 4 if summed else 2]]
@@ -76,20 +85,10 @@ class Table(Struct, frozen=True):
         return [(advertiser, *names, *about, *self.counts(tally), *last) for names, tally, last in named]
 
 
-def _cells(tally: Json, figures: list[tuple[str, str]]) -> list[object]:
-    """A sum and its `missing` are null where the row has no events of the type, or its minutes have no sum."""
-    types = {
-        name: {"count": tally[f"{name}s"], "invalid": tally[f"invalid_{name}s"]} for name in ("impression", "click")
-    }
-    types |= tally.get("types", {})
-    return [types.get(name, _NONE_OF_THE_TYPE).get(figure) for name, figure in figures]
-
-
-def types_in(window: Json) -> Iterator[tuple[str, bool]]:
+def types_in(window: Json) -> set[tuple[str, bool]]:
     """For `Table.with_types`."""
-    for tally in *window.get("campaigns", {}).values(), *window.get("rows", ()), window.get("other", {}):
-        if "types" in tally:
-            yield from ((name, "sum" in each) for name, each in tally["types"].items())
+    tallies = *window.get("campaigns", {}).values(), *window.get("rows", ()), window.get("other", {})
+    return {(name, "sum" in each) for tally in tallies if "types" in tally for name, each in tally["types"].items()}
 
 
 def has_events(window: Json) -> bool:

@@ -25,19 +25,13 @@ _RECENT_S = 1.0
 _HELD_S = 1.0
 """After the last refusal."""
 _TIMER_ERROR_S = 0.005
-CROWD, _STUCK_S = 16, 1.0
-"""Quick reads can take the CPU from slow ones. So in a crowd, one that is stuck holds back all kinds."""
+CROWD = 16
 
 
 @dataclass(slots=True)
 class _Advertiser:
     kinds: dict[Hashable, "_Reads"] = field(default_factory=dict)
     present: int = 0
-    held_until: float = -math.inf
-
-    def is_stuck(self, now: float) -> bool:
-        is_flooding = self.present >= CROWD and now < self.held_until
-        return is_flooding and any(reads.is_slow(now) for reads in self.kinds.values())
 
 
 @dataclass(slots=True)
@@ -46,29 +40,22 @@ class _Reads:
 
     advertiser: _Advertiser
     running: int = 0
-    began: dict[object, float] = field(default_factory=dict)
-    """Of each running read, the oldest first."""
     held_until: float = -math.inf
     answered: deque[float] = field(default_factory=lambda: deque(maxlen=MOST_RUNNING - LEAST_RUNNING))
     owed: dict[asyncio.Future[None], None] = field(default_factory=dict)
     """Too old to be refused. They go first."""
     new: dict[asyncio.Future[None], None] = field(default_factory=dict)
 
-    def is_slow(self, now: float) -> bool:
-        return now > next(iter(self.began.values()), now) + _STUCK_S
-
     def has_room(self, now: float) -> bool:
         while self.answered and self.answered[0] < now - _RECENT_S:
             self.answered.popleft()
-        if self.advertiser.is_stuck(now) and not (self.owed and self.is_slow(now)):  # Those may share an answer.
-            return self.running < LEAST_RUNNING
         is_held = now < self.held_until or self.new
         if self.owed:
             return self.running < MOST_RUNNING
         return not is_held or self.running < LEAST_RUNNING + len(self.answered)
 
     def hold(self) -> None:
-        self.held_until = self.advertiser.held_until = time.monotonic() + _HELD_S
+        self.held_until = time.monotonic() + _HELD_S
 
     def pass_on(self) -> None:
         while (line := self.owed or self.new) and self.has_room(time.monotonic()):
@@ -118,22 +105,21 @@ async def _in_time(reads: _Reads, read: Callable[[Haste], Awaitable[T]], arrived
     is_retry = False
     while True:
         is_owed = await _enter(reads, arrived) or is_retry
-        reads.began[key := object()] = now = time.monotonic()
+        now = time.monotonic()
         is_heavy = now < reads.held_until or reads.advertiser.present > CROWD
         try:
             answer = await read(Haste(is_heavy, now - arrived if is_owed else 0.0))
             reads.answered.append(time.monotonic())
             return answer
         except Overloaded as error:
-            refusal = error
+            refusal = str(error)  # The error itself would make a cycle with this frame.
             reads.hold()
         finally:
-            del reads.began[key]
             reads.leave()
         await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
         waited_s = time.monotonic() - arrived
         if waited_s < LAST_REFUSAL_S or (limits.READ_WAIT_S if is_retry else LAST_RESORT_S) < waited_s < math.inf:
-            raise refusal
+            raise Overloaded(refusal)
         await asyncio.sleep(REFUSE_AFTER_S * is_retry)
         is_retry = True
 
@@ -143,7 +129,7 @@ async def _enter(reads: _Reads, arrived: float) -> bool:
     if reads.has_room(now := time.monotonic()) and not (reads.owed or reads.new):
         reads.running += 1
         return False
-    may_wait = now < arrived + LAST_REFUSAL_S and not reads.advertiser.is_stuck(now)
+    may_wait = now < arrived + LAST_REFUSAL_S
     if may_wait and await reads.enter(reads.new, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - now):
         return False
     left_s = None if arrived == -math.inf else arrived + LAST_RESORT_S - time.monotonic()

@@ -8,8 +8,6 @@ import msgspec
 import numpy as np
 
 from kestrel.archive.series import SEPARATOR, Integers
-from kestrel.counting.cells import Cells
-from kestrel.counting.figures import tallies_of
 from kestrel.counting.fold import Fold
 from kestrel.serving.render import NO_OTHERS, Tally, decode_campaigns, with_other
 from kestrel.serving.windows import Top
@@ -52,11 +50,5 @@ def live(fold: Fold, advertiser: str, minute: int, names: Sequence[str], campaig
         if held is None or set(names).issuperset(map(bytes.decode, held.keys())):
             return fold.render(advertiser, minute) + NO_OTHERS
     campaigns = b"{%b}" % b",".join(filter(None, (fold.render(advertiser, minute, name)[1:-1] for name in names)))
-    rows = fold.counter.tallies.rows(advertiser, minute, minute + 1, campaign, named=False).get(minute, {})
-    whole = tallies_of({space: {"": _total(cells)} for space, cells in rows.items()}).get("", Tally())
+    whole = fold.counter.total(advertiser, minute, campaign)
     return with_other(campaigns, whole - sum(decode_campaigns(campaigns).values(), Tally()))
-
-
-def _total(cells: Cells) -> list[int]:
-    counts = np.frombuffer(cells.counts, cells.code)
-    return [int(counts[kind::4].sum()) for kind in range(4)]

@@ -1,17 +1,17 @@
 """Which minutes have a view, and a view's provisional windows. Pure."""
 
 from collections.abc import Callable
-from itertools import groupby
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec import Struct
 
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import piece_ranges
-from kestrel.counting.spaces import OVERFLOW
+from kestrel.counting.spaces import OVERFLOW, Space
 from kestrel.errors import Conflict, Invalid
-from kestrel.serving.render import view_rows
+from kestrel.serving.render import NO_OTHERS, view_rows, with_other
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
@@ -19,7 +19,30 @@ from kestrel.times import format_minute
 if TYPE_CHECKING:
     from kestrel.counting.definition import Counter  # It needs NumPy, which serving processes do without.
 
-_NAMED_RANGES = 5
+_NAMED_RANGES, _NAMED_VIEWS = 5, 8
+_decode_rows = msgspec.json.Decoder(list[Tally]).decode
+
+
+class Stretch(Struct):
+    """Minutes that define a view alike."""
+
+    view: str
+    fields: tuple[str, ...]
+    start: int
+    end: int
+
+
+def stretches(timeline: Timeline) -> list[Stretch]:
+    """Of all views, oldest first."""
+    found: list[Stretch] = []
+    last: dict[str, Stretch] = {}
+    for start, end, piece in piece_ranges(timeline.schedule, timeline.counts_floor, END_OF_TIME):
+        for view, fields in piece.views.items():
+            if view not in last or (last[view].fields, last[view].end) != (fields, start):
+                found.append(Stretch(view, fields, start, end))
+                last[view] = found[-1]
+            last[view].end = end
+    return found
 
 
 def fields_at(schedule: Schedule, view: str, minute: int) -> tuple[str, ...]:
@@ -42,16 +65,16 @@ def check_view(timeline: Timeline, view: str, campaign: str | None, start: int, 
 
 
 def _readable(timeline: Timeline, view: str) -> str:
-    ranges = []
-    pieces = piece_ranges(timeline.schedule, timeline.floor, END_OF_TIME)
-    for fields, alike in groupby(pieces, lambda each: each[2].views.get(view)):
-        if fields:
-            starts, ends, _ = zip(*alike, strict=True)
-            until = "on" if ends[-1] == END_OF_TIME else f"to {format_minute(ends[-1])}"
-            ranges.append(f"from {format_minute(starts[0])} {until}")
+    known = stretches(timeline)
+    ranges = [
+        f"from {format_minute(each.start)} {'on' if each.end == END_OF_TIME else f'to {format_minute(each.end)}'}"
+        for each in known
+        if each.view == view
+    ]
     advice = f"`kestrel replay --view {view}=FIELDS --from TIME`"
     if not ranges:
-        return f"No minute has it; an admin adds it with {advice}"
+        others = ", ".join([*dict.fromkeys(each.view for each in known)][-_NAMED_VIEWS:])
+        return f"No minute has it{others and f', though some have {others}'}; an admin adds it with {advice}"
     return f"It can be read {', or '.join(ranges[-_NAMED_RANGES:])}; an admin fills in the rest with {advice}"
 
 
@@ -73,13 +96,15 @@ def live_rows(
     view: str,
 ) -> bytes:
     """A provisional window's JSON from the value of `rows` on."""
-    rows, is_wanted = (
-        counter.figures(advertiser, minute, view=view),
-        campaign_test(fields_at(schedule, view, minute), campaign),
-    )
-    shown = {key: rows[key] for key in (rows if top is None else top) if key in rows and is_wanted(key)}
-    if campaign is None:
-        other = sum((tally for key, tally in rows.items() if key not in shown), Tally())
-    else:
-        other = counter.figures(advertiser, minute, campaign).get(campaign, Tally()) - sum(shown.values(), Tally())
-    return view_rows(shown, other, OVERFLOW in rows)
+    tallies, names = counter.tallies, None if top is None else sorted({*top})
+    if tallies.rows(advertiser, minute, minute + 1, OVERFLOW, view, named=False):
+        return view_rows({}, counter.total(advertiser, minute, campaign), overflow=True)
+    if campaign is not None:
+        if names is None:
+            rows = tallies.rows(advertiser, minute, minute + 1, view=view)
+            names = [*map(bytes.decode, rows[minute][Space(view)].keys())] if rows else []
+        names = [*filter(campaign_test(fields_at(schedule, view, minute), campaign), names)]
+    text = tallies.render_view(view, advertiser, minute, names)
+    if top is None:
+        return text + NO_OTHERS
+    return with_other(text, counter.total(advertiser, minute, campaign) - sum(_decode_rows(text), Tally()))

@@ -61,8 +61,17 @@ def check_kept(floor: int, start: int) -> None:
         raise Expired(f"the minutes before {format_minute(floor)} have expired; start at that time or later")
 
 
-def check_readable(timeline: Timeline, start: int, end: int) -> None:
+def check_raw(timeline: Timeline, start: int) -> None:
+    if start < timeline.floor and timeline.counts_floor < timeline.floor:
+        raise Expired(
+            f"the raw records before {format_minute(timeline.floor)} have expired, and only their counts are kept; "
+            "start at that time or later"
+        )
     check_kept(timeline.floor, start)
+
+
+def check_readable(timeline: Timeline, start: int, end: int) -> None:
+    check_kept(timeline.counts_floor, start)
     timeline.check_counted(start, end)
 
 
@@ -113,10 +122,11 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
     )
 
 
-def visible_blocks(timeline: Timeline, start: int, end: int) -> list[FileRef]:
+def visible_blocks(timeline: Timeline, start: int, end: int, views: bool = False) -> list[FileRef]:
     """The blocks that can hold a visible row of [start, end). Staged and retracted ones are left out."""
     end = min(end, timeline.exact_until)
     blocks = timeline.select("block", start, end) if start < end else []
+    blocks = [block for block in blocks if views or not block.has_only_views]
     return list({block.name: block for block, _ in visible(blocks, timeline.schedule, start, end)}.values())
 
 

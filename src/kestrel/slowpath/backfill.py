@@ -44,7 +44,7 @@ def can_rebuild(timeline: Timeline, file: FileRef) -> bool:
     if file.kind != "block":
         return file.kind == "index"
     staged = timeline.replay is not None and timeline.replay.epoch.number == file.epoch
-    expired = max(file.start, timeline.kept) < timeline.floor and bool(timeline.books)
+    expired = max(file.start, timeline.kept) < timeline.floor and timeline.counts_outlast
     return not (staged or expired or any(file.overlaps(*each) for each in timeline.frozen()))
 
 

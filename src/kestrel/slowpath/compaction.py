@@ -3,25 +3,31 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
+from operator import attrgetter
+from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.archive import index
-from kestrel.archive.block import COMBINE, Kind, read_pages, write_block
+from kestrel.archive.block import COMBINE, Kind, read_pages, spaces_in, write_block
 from kestrel.archive.layout import BAND_ROWS, write_archive
 from kestrel.archive.merge import merge_pages
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer
 from kestrel.archive.scan import Selection
-from kestrel.archive.series import Series, group_rows, sort_order
+from kestrel.archive.series import Series, group_rows, in_space, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, is_scattered, pools
 from kestrel.archive.splice import splice
 from kestrel.counting.schedule import layer_ranges
+from kestrel.counting.spaces import CAMPAIGNS
+from kestrel.files.drafts import is_draft
+from kestrel.files.placement import cold_until
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.store import FileStore, partition_of_file
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import FULL_BYTES, FULL_ROWS, FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.timeline.timeline import Timeline
 
@@ -41,6 +47,12 @@ MINUTE_TOTALS_ROWS = 4_000_000
 """A block of fewer rows is added up in about a tenth of a second, and so needs no totals by minute."""
 QUIET_SPLICE_FACTOR = 4
 """Quiet minutes share row groups, which go on getting better up to this many times as many records."""
+MANY_FILES = 2**16
+"""A partition that lists more joins its full archives, eight into one. That costs each record one more copy.
+
+It also merges a replay's blocks before the switch."""
+JOINED_AFTER_MINUTES = 60, 180
+"""Full archives are joined once no fold has needed them for the first time. After the second, even two are."""
 
 
 class _Tiers(Struct, frozen=True):
@@ -66,9 +78,12 @@ class _Tiers(Struct, frozen=True):
         return [file for file, count, size in totals if count <= self.most_rows and size <= self.most_bytes]
 
 
-_ARCHIVES = _Tiers(fan=16, least_rows=2048, most_rows=32_000_000, most_bytes=2**30)
+_ARCHIVES = _Tiers(fan=16, least_rows=2048, most_rows=FULL_ROWS, most_bytes=FULL_BYTES)
+_JOINED = _Tiers(fan=8, least_rows=2048, most_rows=8 * FULL_ROWS, most_bytes=8 * FULL_BYTES)
 _SHARED_ARCHIVES = _Tiers(fan=8, least_rows=2048, most_rows=2_000_000, most_bytes=2**28)
 _BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
+_STAGED_BLOCKS = _Tiers(fan=16, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
+_VIEW_BLOCKS = _Tiers(fan=8, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
 _SHARED_BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=2_000_000, most_bytes=2**30)
 
 
@@ -96,30 +111,65 @@ def plan_compaction(timeline: Timeline) -> Job | None:
         ]
         return Job(tuple(blocks), shown[0][0], shown[-1][1]) if shown else Job(tuple(blocks), 0, 0)
 
-    served = [file for file in timeline.select("block") if not _is_staged(timeline, file)]
+    served, staged = list[FileRef](), list[FileRef]()
+    for file in timeline.select("block"):
+        (staged if _is_staged(timeline, file) else served).append(file)
     blocks, scattered = _apart(_at_hand(timeline, served), BLOCK_PERIOD)
     if chosen := _due(scattered, overdue):
         return of_blocks(chosen)
     archives = _archives_by_keeper(timeline)[None]
     if job := _sort_scattered(timeline, archives):
         return job
-    for shared, files in pools(blocks, BLOCK_PERIOD, timeline.exact_until):
-        tiers = _SHARED_BLOCKS if shared else _BLOCKS
+    for shared, files in _pools_of_blocks(timeline, blocks):
+        tiers = _SHARED_BLOCKS if shared else _VIEW_BLOCKS if files[0].has_only_views else _BLOCKS
         own = [(start, end) for start, end, layer in layers if layer == files[0].epoch]
         hidden = [file for file in files if not any(file.overlaps(*minutes) for minutes in own)]
         if chosen := hidden or _choose(files, tiers, quiet):
             return of_blocks(chosen)
-    return _merge_alike(timeline, archives)
+    return _merge_alike(timeline, archives) or _merge_staged(timeline, staged) or _joins_by_keeper(timeline).get(None)
+
+
+def _pools_of_blocks(timeline: Timeline, blocks: list[FileRef]) -> Iterator[tuple[bool, list[FileRef]]]:
+    for views in False, True:
+        yield from pools((file for file in blocks if file.has_only_views == views), BLOCK_PERIOD, timeline.exact_until)
 
 
 def plan_for_stripes(timeline: Timeline) -> dict[int, Job]:
     """The next job of each stripe that has one."""
     kept = _archives_by_keeper(timeline).items()
-    return {
+    return {stripe: job for stripe, job in _joins_by_keeper(timeline).items() if stripe} | {
         stripe: job
         for stripe, archives in kept
         if stripe and (job := _sort_scattered(timeline, archives) or _merge_alike(timeline, archives))
     }
+
+
+def _merge_staged(timeline: Timeline, staged: list[FileRef]) -> Job | None:
+    """A busy partition's replay stages a block for each minute. Later rounds' stay apart, since a switch reads them."""
+    if len(timeline.files) <= MANY_FILES or not timeline.replay or timeline.replay.rounds:
+        return None
+    blocks = _apart((file for file in _at_hand(timeline, staged) if not is_draft(timeline, file)), BLOCK_PERIOD)[0]
+    for shared, files in _pools_of_blocks(timeline, blocks):
+        if not shared and (chosen := _choose(files, _STAGED_BLOCKS, 0)):
+            return Job(tuple(chosen), 0, END_OF_TIME)
+    return None
+
+
+def _joins_by_keeper(timeline: Timeline) -> dict[int | None, Job]:
+    """Only archives that have yet to move away are joined, so their keeper has them at hand. The oldest go first."""
+    if len(timeline.files) <= MANY_FILES or timeline.level < levels.NEWEST:
+        return {}
+    aged, overdue = (timeline.settings.dedup_start(timeline.exact_until) - each for each in JOINED_AFTER_MINUTES)
+    alike = defaultdict(list)
+    for file in _at_hand(timeline, timeline.select("archive", cold_until(timeline.exact_until), aged)):
+        if file.end <= aged and _is_finished(file) and not (file.bucket or file.is_joined):
+            alike[file.start // DAY_MINUTES, file.share].append(file)
+    jobs: dict[int | None, Job] = {}
+    for files in sorted((sorted(each, key=attrgetter("end")) for each in alike.values()), key=lambda each: each[0].end):
+        chosen, keeper = _JOINED.fitting(files), timeline.spread.keeper_of(files[0].share)
+        if keeper not in jobs and len(chosen) > 1 and (len(chosen) < len(files) or chosen[0].end <= overdue):
+            jobs[keeper] = _with_indexes(timeline, chosen)
+    return jobs
 
 
 def _at_hand(timeline: Timeline, files: list[FileRef]) -> list[FileRef]:
@@ -162,9 +212,13 @@ def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:
     """Of a day's full archives only the newest, which shows that the day is busy, and whether it has gone quiet."""
     groups: tuple[list[FileRef], list[FileRef]] = [], []
     for file in day:
-        own_day = file.start // DAY_MINUTES == (file.end - 1) // DAY_MINUTES
-        groups[own_day and _ARCHIVES.is_full(file.rows, 0)].append(file)
+        groups[_is_finished(file)].append(file)
     return groups[0] + sorted(groups[1], key=lambda file: file.version)[-1:]
+
+
+def _is_finished(file: FileRef) -> bool:
+    """Whether it is a full archive that lies within one day."""
+    return file.start // DAY_MINUTES == (file.end - 1) // DAY_MINUTES and _ARCHIVES.is_full(file.rows, file.size)
 
 
 def _apart(files: Iterable[FileRef], period: int) -> tuple[list[FileRef], list[FileRef]]:
@@ -226,16 +280,28 @@ def compact(store: FileStore, job: Job) -> Rewrite:
 
 
 def _merge_blocks(store: FileStore, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
+    return tuple(file for views in (False, True) for file in _merge_rows(store, job, partition, level, views))
+
+
+def _merge_rows(store: FileStore, job: Job, partition: int, level: int, views: bool) -> tuple[FileRef, ...]:
+    """Those of views, or else those of campaigns."""
     blocks = [file for file in job.files if file.overlaps(job.start, job.end)]
     paths = store.need(blocks)
+    if views and not any(space.view for path in paths for space in spaces_in(path)):
+        return ()
+
+    def pages(path: Path, file: FileRef, kind: Kind) -> Iterator[Series]:
+        for space in (CAMPAIGNS, *spaces_in(path)) if kind == "counts" else (CAMPAIGNS,):
+            if bool(space.view) == views:
+                yield from read_pages(path, file, kind, 1, *in_space(space))
 
     def pieces(kind: Kind) -> Iterator[Series]:
-        sources = [read_pages(path, file, kind) for path, file in zip(paths, blocks, strict=True)]
-        return (piece.during(job.start, job.end) for piece in merge_pages(sources, COMBINE[kind]))
+        merged = merge_pages([pages(*each, kind) for each in zip(paths, blocks, strict=True)], COMBINE[kind])
+        return (part for piece in merged for part in piece.during(job.start, job.end).campaigns_first())
 
     def write(contents: Mapping[Kind, Iterable[Series]]) -> tuple[FileRef, ...]:
-        large = sum(file.rows for file in blocks) >= MINUTE_TOTALS_ROWS
-        return write_block(store, partition, job.files[0].epoch, contents, level, totals_by_minute=large)
+        large = sum(file.rows for file in blocks) >= MINUTE_TOTALS_ROWS and not views
+        return write_block(store, partition, job.files[0].epoch, contents, level, large, only_views=views)
 
     if not any(is_scattered(file, BLOCK_PERIOD) for file in blocks):
         return write({kind: pieces(kind) for kind in COMBINE})

@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kestrel.counting.guarded import DefinitionFailed
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, Unavailable
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
@@ -18,7 +18,7 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
-from kestrel.slowpath.parts import count_striped, join, run_parts, seal_parts
+from kestrel.slowpath.parts import all_of, count_striped, join, protect, run_parts, seal_parts
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step, run_step, seal_ids
 from kestrel.slowpath.untried import at_fault, exempting
@@ -53,14 +53,10 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             schedule=list(timeline.fold_schedule()),
             files=(),
             entries=partition.log.locate(bounds.after, bounds.through),
+            ends_era=bounds.through == timeline.spread.archiving.until,
         ).with_files(timeline)
         try:
-            parts = await run_parts(node, timeline, job, until_published)
-            if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
-                written = [file for part in parts for file in part.files]
-                counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)
-                job = replace(job, striped_counts=counts)
-            cutover = await _run_step(node, partition, job, patience)
+            cutover = await _archive(node, partition, job, patience, until_published)
         except Damaged as error:
             node.replication.rejoin(partition, error)
             raise
@@ -73,10 +69,38 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
         except Unfetchable as error:
             partition.trouble.note("slow path", error)
             return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
-        files = await _spread(node, partition, cutover.files, Urgency.NOW)
-        if published := await partition.propose(join(replace(cutover, files=files), parts)):
+        if published := await partition.propose(cutover):
             await _seal(node, partition, job)
         return published
+
+
+async def _archive(
+    node: Host, partition: Partition, job: Step, patience: Patience, until_published: AsyncExitStack
+) -> Cutover:
+    """The files of the result have their copies. The home's part runs beside the stripes', unless it needs theirs."""
+
+    async def own_part(job: Step) -> list[Cutover]:
+        cutover = await _run_step(node, partition, job, patience)
+        try:
+            files = await _spread(node, partition, cutover.files, Urgency.NOW)
+        except Damaged as error:  # The step would take it for damage to the log.
+            raise Unavailable(str(error)) from error
+        protect(node, files, until_published)
+        return [replace(cutover, files=files)]
+
+    timeline = partition.timeline
+    if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
+        raise Unavailable("the next round has yet to tell the stripes that this log has lost records")
+    if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
+        parts = await run_parts(node, timeline, job, until_published)
+        written = [file for part in parts for file in part.files]
+        counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)
+        (own,) = await own_part(replace(job, striped_counts=counts))
+    elif timeline.spread.archiving.stripes:
+        parts, (own,) = await all_of([run_parts(node, timeline, job, until_published), own_part(job)])
+    else:
+        parts, (own,) = [], await own_part(job)
+    return join(own, parts)
 
 
 async def _seal(node: Host, partition: Partition, job: Step) -> None:
@@ -95,7 +119,7 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
 async def _run_step(node: Host, partition: Partition, job: Step, patience: Patience) -> Cutover:
     while True:
         try:
-            run = partial(node.workers.run, "step", run_step, job)
+            run = partial(node.workers.run, "step", run_step, replace(job, loaded=partition.state.take_keys()))
             return await patience.run(
                 run, lambda: bool(partition.timeline.closings) and not partition.timeline.spread.stripes
             )
@@ -112,15 +136,16 @@ async def compact_once(node: Host, partition: Partition) -> bool:
     job = plan_compaction(partition.timeline)
     if job is None:
         return False
-    return await partition.propose(await run_compaction(node, partition, job, partition.timeline.table.size()))
+    rewrite = await run_compaction(node, job, partition.timeline.table.size())
+    added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
+    return await partition.propose(replace(rewrite, added=added))
 
 
-async def run_compaction(node: Host, partition: Partition, job: Job, held_bytes: int) -> Rewrite:
-    """Merges on this node, and copies the result to the log's replicas."""
+async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:
+    """Merges on this node. The result has no copies yet."""
     if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
         node.files.require_room(size + min(held_bytes // 4, COMPACTION_MARGIN_BYTES))
-    rewrite = await node.workers.run("compact", compact, job)
-    return replace(rewrite, added=await _spread(node, partition, rewrite.added, Urgency.REPAIR))
+    return await node.workers.run("compact", compact, job)
 
 
 async def backfill(node: Host, partition: Partition) -> bool:
@@ -134,16 +159,28 @@ async def backfill(node: Host, partition: Partition) -> bool:
 
 async def expire(node: Host, partition: Partition, awaited: int) -> bool:
     """The minutes from `awaited` on stay."""
-    timeline = partition.timeline
-    floor = min(timeline.expirable(), awaited)
-    if timeline.floor < (cut := min(floor, cut_floor(timeline))):
-        return await partition.propose(Expire(cut, overtakes=True, spares=True))
-    if timeline.replay:
-        floor = min(floor, max(timeline.replay.start, floor - longest_hold(timeline.settings)))
-    stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
     earned = int(EXPIRY_SPEED * (node.now().monotonic - partition.expired_at) / 60)
-    floor = min(floor, timeline.floor + earned)
-    return floor >= timeline.floor + stride and await partition.propose(Expire(floor, overtakes=True, spares=True))
+    record = plan_expiry(partition.timeline, awaited, earned)
+    return record is not None and await partition.propose(record)
+
+
+def plan_expiry(timeline: Timeline, awaited: int, earned: int) -> Expire | None:
+    """Only a cut raises a floor by more than `earned` minutes."""
+    floor = min(timeline.expirable(), awaited)
+    if is_cut := timeline.floor < (cut := min(floor, cut_floor(timeline))):
+        floor = cut
+    else:
+        if timeline.replay:
+            floor = min(floor, max(timeline.replay.start, floor - longest_hold(timeline.settings)))
+        floor = max(timeline.floor, min(floor, timeline.floor + earned))
+    record, rise = Expire(floor, overtakes=True, spares=True), floor - timeline.floor
+    if timeline.change and timeline.change.counts:
+        old, allowed = timeline.counts_floor, timeline.counts_expirable(floor)
+        is_cut |= old < (cut := min(allowed, timeline.change.counts_floor))
+        new = max(cut, min(allowed, old + earned))
+        record, rise = replace(record, counts_floor=new), max(rise, new - old)
+    stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
+    return record if is_cut or rise >= stride else None
 
 
 async def _spread(node: Host, partition: Partition, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:

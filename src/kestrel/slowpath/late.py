@@ -1,6 +1,7 @@
 """Records for closed windows: whether each is a duplicate, and what the others add to the exact counts."""
 
 from bisect import bisect_left, bisect_right
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -24,7 +25,7 @@ from kestrel.counting.identities import keys_under, own_ranges
 from kestrel.counting.text import Mask
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.blame import blaming, under_cap
-from kestrel.storage.ranges import Remote, prefetch
+from kestrel.storage.ranges import STRIPED_BYTES, Remote, prefetch
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
 
@@ -125,8 +126,8 @@ class LateRecords:
     def amended_runs(self) -> dict[str, tuple[tuple[int, int], ...]]:
         """For advertisers whose marks lie apart, the runs of marked minutes. The oldest of very many are joined."""
         marks = self._advertiser[self._marked].astype(np.int64) << 32 | self._own.minute[self._marked]
-        marks = np.unique(marks)
-        starts, ends = marks[~np.isin(marks - 1, marks)], marks[~np.isin(marks + 1, marks)] + 1
+        marks = distinct(marks)
+        starts, ends = marks[np.diff(marks, prepend=-2) != 1], marks[np.diff(marks, append=-2) != 1] + 1
         ranks, firsts, counts = np.unique(starts >> 32, return_index=True, return_counts=True)
         runs, room = {}, _RUNS
         for at in np.argsort(counts, kind="stable")[np.count_nonzero(counts == 1) :].tolist():
@@ -151,12 +152,23 @@ class LateRecords:
             for extent in index.probed_ranges(path, each, self._index_keys.take(some, axis=0))
         )
         hits = [(archive, *hit) for archive, path in zip(archives, indexes, strict=True) for hit in self._probe(path)]
-        paths = self._store.sources([hit[0] for hit in hits])
+        paths = self._sources([(archive, group) for archive, _, group, _ in hits])
         parts = in_turn([(path, number, group) for path, (_, number, group, _) in zip(paths, hits, strict=True)])
         for part, (*_, some) in zip(parts, hits, strict=True):
             minutes = Minutes.of(self._own.minute.take(some)).widen(self._margin)
             reading = Selection(minutes, advertisers=self._named(some)).open(part)
             yield self._sieve.sift(Sightings.of(reading, self._settings.comparing_salt))
+
+    def _sources(self, groups: Sequence[tuple[FileRef, Group]]) -> list[Source]:
+        """A large archive is not fetched for a few of its row groups. New stripes would all fetch their home's."""
+        store, rows, remote = self._store, defaultdict[str, int](int), dict[str, Source]()
+        for archive, group in groups:
+            rows[archive.name] += group.rows
+        for file in map(self._files.__getitem__, rows) if store.ranges.from_holders else ():
+            if file.size > STRIPED_BYTES and 2 * rows[file.name] <= file.rows and not (file.bucket or store.has(file)):
+                remote[file.name] = Remote(file.name, file, store.ranges)
+        others = iter(store.sources(archive for archive, _ in groups if archive.name not in remote))
+        return [remote.get(archive.name) or next(others) for archive, _ in groups]
 
     def _probe(self, path: Source) -> Iterator[tuple[int, Group, Integers]]:
         """The row groups of one archive that may hold twins, each with the late records whose twins those may be."""

@@ -14,7 +14,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
 from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
-from kestrel.timeline.absences import Absence, joined, outside
+from kestrel.timeline.absences import Absence, Range, joined, outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import AcceptLoss, Backfill, Forgo, Found, Missing, Record, Rewrite
 from kestrel.timeline.timeline import Timeline
@@ -128,9 +128,10 @@ class Backfiller:
             return await self._partition.propose(missing(timeline, lacking))
         if await self._track_copies() or await self._stage_again():
             return True
+        switched = timeline.switched
         # A bucket that is down must not keep the others waiting.
         for group in sorted(backfillable(timeline), key=lambda group: any(each.file.bucket for each in group)):
-            if await self._backfill(group):
+            if await self._backfill(group, switched):
                 return True
         return any([await self._count_again(draft) for draft in drafts.values()])
 
@@ -186,21 +187,24 @@ class Backfiller:
         covered += [
             (minutes, replay.through) for each in ranges for minutes in outside(replay.gaps(), *each) if replay.done
         ]
-        files = [file for name, file in timeline.files.items() if name not in lost]
+        files = [file for name, file in _around(timeline, ranges).items() if name not in lost]
         added: list[FileRef] = []
         for minutes, through in covered:
-            for start, stop in plan_tasks(files, [minutes], 0, through):
+            for start, stop in plan_tasks(files, [minutes], 0, through, schedule):
                 near = [file for file in files if file.overlaps(*timeline.settings.dedup_reach(start, stop))]
                 scope = partition.number, timeline.settings, near, schedule, through, start, stop
                 added += await self._run(count_the_rest, *scope)
         return await partition.propose(Rewrite(lost, await self._spread(added)))
 
-    async def _backfill(self, group: list[Absence]) -> bool:
+    async def _backfill(self, group: list[Absence], switched: int) -> bool:
+        """`switched` is the timeline's when the group was chosen. Any later change to an absence voids the record."""
         partition, timeline, names = self._partition, self._partition.timeline, [each.file.name for each in group]
         if timeline.deferred:  # A recount would count its records, and so would the next step.
             return False
-        switched, through, schedule = timeline.switched, timeline.archived, list(timeline.schedule)
-        files, ranges = dict(timeline.files), minutes_to_backfill(timeline, group)
+        through, schedule = timeline.archived, list(timeline.schedule)
+        ranges = minutes_to_backfill(timeline, group)
+        files = _around(timeline, [*ranges, *((each.file.start, each.file.end) for each in group)])
+        files |= {name: timeline.files[name] for name in names if name in timeline.files}
         lost = [files.pop(name) for name in await unfetchable(self._fetch, timeline, names) if name in files]
         if not all(can_rebuild(timeline, file) for file in lost):
             return False
@@ -210,7 +214,7 @@ class Backfiller:
             for archive in [f for f in files.values() if f.kind == "archive" and index.index_name(f.name) in removed]:
                 added += await self._run(reindex, archive, self._partition.timeline.settings.salt)
                 removed.append(archive.name)
-            for start, end in plan_tasks(files.values(), ranges, 0, through):
+            for start, end in plan_tasks(files.values(), ranges, 0, through, schedule):
                 near = [file for file in files.values() if file.overlaps(*timeline.settings.dedup_reach(start, end))]
                 scope = partition.number, timeline.settings, near, schedule, through, start, end
                 added += await self._run(count_the_rest, *scope)
@@ -218,6 +222,13 @@ class Backfiller:
             return await partition.propose(missing(timeline, error.names))
         record = Backfill(tuple(removed), await self._spread(added), tuple(names), tuple(ranges), through, switched)
         return await partition.propose(record)
+
+
+def _around(timeline: Timeline, ranges: Iterable[Range]) -> dict[str, FileRef]:
+    """By name, the files that a recount of those minutes may read."""
+    reaches = joined(timeline.settings.dedup_reach(*each) for each in ranges)
+    near = (file for each in reaches for kind in ("archive", "block") for file in timeline.select(kind, *each))
+    return {file.name: file for file in near}
 
 
 def _needs_operator(timeline: Timeline, absence: Absence) -> bool:

@@ -8,7 +8,7 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Iterable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import TypeVar
 from weakref import WeakKeyDictionary
@@ -31,7 +31,7 @@ from kestrel.slowpath.host import Host
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Placed, Sealing, Step, run_step, seal_ids
 from kestrel.slowpath.subtotals import subtotal_archive
-from kestrel.storage.store import FileStore
+from kestrel.storage.store import FileStore, Unfetchable
 from kestrel.storage.wal import Located
 from kestrel.timeline.absences import joined
 from kestrel.timeline.files import FileRef, RunRef
@@ -42,6 +42,8 @@ from kestrel.topics import topic
 
 T = TypeVar("T")
 
+BLOCKS_S = 1.0
+"""The home has this long to fetch a part's blocks. Once they are published, amended streams wait for them."""
 JOB_TIMEOUT_S = 600.0
 """A call is given up sooner if the stripe gets another leader."""
 _LOOK_EVERY_S = 0.25
@@ -114,12 +116,14 @@ async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def call_stripe(node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T]) -> T:
+async def call_stripe(
+    node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S
+) -> T:
     """It gives up if the stripe ends, since its log is then deleted."""
-    call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, JOB_TIMEOUT_S, bulk=True))
+    call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, timeout_s, bulk=True))
     try:
         while not (await asyncio.wait([call], timeout=_LOOK_EVERY_S))[0]:
-            if timeline.spread.share_of(number) is None or layouts.has_ended(node.view.documents, number):
+            if timeline.spread.seat_of(number) is None or layouts.has_ended(node.view.documents, number):
                 raise Unavailable(f"log {number} has been replaced")
         return call.result()
     finally:
@@ -127,10 +131,7 @@ async def call_stripe(node: Host, timeline: Timeline, number: int, request: Stru
 
 
 async def run_parts(node: Host, timeline: Timeline, step: Step, until_published: AsyncExitStack) -> list[Cutover]:
-    """`step` is the home's own part. The files of the results have their copies already.
-
-    A part may wait long for the others. Until the stack is closed, the home tells no holder that its files are garbage.
-    """
+    """`step` is the home's own part. The files of the results have their copies already."""
 
     async def run(request: RunPart) -> Cutover:
         done = await call_stripe(node, timeline, request.step.partition, request, PartDone)
@@ -138,27 +139,35 @@ async def run_parts(node: Host, timeline: Timeline, step: Step, until_published:
             raise done.failure.error()
         if done.cutover is None:
             return await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
-        names = {file.name for file in done.cutover.files}
-        node.files.spreading.update(names)
-        until_published.callback(node.files.spreading.difference_update, names)
+        protect(node, done.cutover.files, until_published)
+        if blocks := [file for file in done.cutover.files if file.kind == "block"]:
+            with suppress(Unfetchable, TimeoutError):
+                await asyncio.wait_for(node.files.fetch(blocks), BLOCKS_S)
         return done.cutover
 
-    for stripe in timeline.spread.stripes:
+    for stripe in timeline.spread.archiving.stripes:
         # A step would pass over those events, and their cursors and receipts would then look sound.
-        if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_with_its_log():
+        if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_by_dropping(stripe.gathered):
             raise Unavailable(f"log {stripe.number} is gone, and the next round has yet to note its events as lost")
     return await all_of(map(run, [_part(timeline, step, index) for index, _ in _standing(node, timeline)]))
 
 
+def protect(node: Host, files: Iterable[FileRef], until_published: AsyncExitStack) -> None:
+    """A part may wait long for the others. Until the stack is closed, no holder is told that its files are garbage."""
+    names = {file.name for file in files}
+    node.files.spreading.update(names)
+    until_published.callback(node.files.spreading.difference_update, names)
+
+
 def _standing(node: Host, timeline: Timeline) -> list[tuple[int, int]]:
     """The stripes' indexes and numbers. A home that has lost records may have stripes whose logs are deleted."""
-    numbers = enumerate(stripe.number for stripe in timeline.spread.stripes)
+    numbers = enumerate(stripe.number for stripe in timeline.spread.archiving.stripes)
     return [(index, number) for index, number in numbers if not layouts.has_ended(node.view.documents, number)]
 
 
 def _part(timeline: Timeline, step: Step, index: int) -> RunPart:
-    stripes, stretches = timeline.spread.stripes, []
-    for each in timeline.spread.rounds:
+    stripes, stretches = (era := timeline.spread.archiving).stripes, []
+    for each in timeline.spread.rounds_of(era):
         through, events = each.stretches[index]
         if each.position <= step.through and events:
             first = each.position - sum(later for _, later in each.stretches[index:])
@@ -176,14 +185,14 @@ async def count_striped(
     minutes: range,
     through: int,
     unpublished: Sequence[FileRef] = (),
-) -> bytes:
-    """The counts of the records that stripes have archived, ended ones too, up to a position."""
+) -> tuple[bytes, ...]:
+    """The counts of the records that stripes have archived, ended ones too, up to a position. A worker adds them up."""
     start, end = minutes.start, minutes.stop
     near = timeline.foldable(*timeline.settings.dedup_reach(start, end))
     files = [file for file in (*near, *unpublished) if file.kind == "archive" and file.first <= through]
     work: dict[int | None, list[Share]] = defaultdict(list)
     for share in sorted({file.share for file in files if file.share and file.overlaps(start, end)}):
-        work[timeline.spread.keeper_of(share)].append(share)
+        work[timeline.spread.archiving.keeper_of(share)].append(share)
     joins_any_ids = bool(work and own_ranges(schedule, start, end))
 
     async def count(keeper: int | None, shares: list[Share]) -> bytes:
@@ -197,8 +206,7 @@ async def count_striped(
             raise reply.failure.error()
         return reply.counts
 
-    counts = await all_of(count(*each) for each in work.items())
-    return await asyncio.to_thread(packing.add_up, counts)
+    return tuple(filter(None, await all_of(count(*each) for each in work.items())))
 
 
 def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
@@ -228,7 +236,7 @@ async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
     """Publishes a run for each stripe that has enough ids. `own` is what the home seals."""
     timeline, requests = partition.timeline, []
     for index, number in _standing(node, timeline):
-        after, since = timeline.unsealed(share := (index, len(timeline.spread.stripes)))
+        after, since = timeline.unsealed(share := (index, len(timeline.spread.archiving.stripes)))
         requests.append(SealPart(replace(own, partition=number, after=after, since=since, share=share)))
     calls = (call_stripe(node, timeline, each.sealing.partition, each, PartSealed) for each in requests)
     if runs := tuple(reply.run for reply in await all_of(calls) if reply.run):
@@ -244,10 +252,10 @@ async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience]
         state, archived = partition.state, partition.timeline.archived
         through = step.stretches[-1].through if step.stretches else request.after
         lacks_some = request.after < archived or state.timeline.has_lost(through)
-        if through > state.position or (lacks_some and not step.may_lack_events):
+        if not partition.leading or through > state.position or (lacks_some and not step.may_lack_events):
             raise Unavailable(f"{node.name} does not hold that part of log {partition.number}")
         entries = partition.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
-        run = partial(node.workers.run, "step", run_step, replace(step, entries=entries))
+        run = partial(node.workers.run, "step", run_step, replace(step, entries=entries, loaded=state.take_keys()))
         try:
             cutover = await patience.setdefault(partition, Patience()).run(run, windows_wait=lambda: False)
         except NeedsOlderFiles as error:

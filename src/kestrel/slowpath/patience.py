@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
 
+from kestrel.errors import NotLeader
 from kestrel.storage.missing import Fetching
 from kestrel.timeline.timeline import Timeline
 
@@ -17,6 +18,9 @@ _LOOK_EVERY_S = 0.02
 class Led(Protocol):
     @property
     def timeline(self) -> Timeline: ...
+
+    @property
+    def leading(self) -> bool: ...
 
 
 class Patience:
@@ -52,4 +56,6 @@ async def await_deferred(partition: Led) -> None:
     clock = asyncio.get_running_loop().time
     deadline = clock() + 2 * WAIT_S
     while partition.timeline.deferred and clock() < deadline:
+        if not partition.leading:  # A closed replica's timeline never changes again.
+            raise NotLeader("the partition's leader has changed")
         await asyncio.sleep(_LOOK_EVERY_S)

@@ -106,7 +106,7 @@ def recount(
     files = [file for file in files if file.kind == "archive" and file.overlaps(*settings.dedup_reach(start, end))]
     store.sources([file for file in files if file.first <= through])
     parts = []
-    for task in plan_tasks(files, [(start, end)], 0, through):
+    for task in plan_tasks(files, [(start, end)], 0, through, [(0, epoch)]):
         selection = Selection(Minutes(*task), 0, through, None if advertiser is None else [advertiser])
         verdicts = find_duplicates(store, settings, files, selection, [(0, epoch)])
         parts.append(count_parts(Counter(), selection, selection.parts(store, files), [(0, epoch)], verdicts)[0])

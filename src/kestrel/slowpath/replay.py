@@ -2,29 +2,39 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import count
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from kestrel import limits
-from kestrel.archive import sharing
+from kestrel.archive import packing, sharing
 from kestrel.archive.comparable import WIDTH, read_comparable
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Part, Selection
-from kestrel.archive.series import distinct, run_starts, split_key
-from kestrel.archive.tally import caps_clicks, count_parts, prime_parts, write_blocks
-from kestrel.counting.caught import Caught
+from kestrel.archive.series import Series, distinct, run_starts, split_key
+from kestrel.archive.tally import (
+    Counted,
+    batches_of,
+    caps_clicks,
+    count_apart,
+    prime_parts,
+    with_overflow,
+    write_blocks,
+)
+from kestrel.counting.caught import Caught, added
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter
+from kestrel.counting.definition import COUNT_NAMES, Counter
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import replay_end
 from kestrel.counting.screening import Raising, exemptions_of, screen
+from kestrel.counting.shares import Share
 from kestrel.files.slices import summaries
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.store import FileStore
@@ -49,10 +59,10 @@ Extents = NDArray[np.number]
 
 
 def plan_tasks(
-    files: Iterable[FileRef], gaps: Iterable[tuple[int, int]], after: int, through: int
+    files: Iterable[FileRef], gaps: Iterable[tuple[int, int]], after: int, through: int, schedule: Schedule = ()
 ) -> list[tuple[int, int]]:
     """Ranges of minutes that tile the gaps, sized by the records that they hold in the positions (after, through]."""
-    return list(each_task(extents_of(files), gaps, after, through))
+    return list(each_task(extents_of(files), gaps, after, through, schedule))
 
 
 def extents_of(files: Iterable[FileRef]) -> Extents:
@@ -77,20 +87,25 @@ async def plan_slowly(timeline: Timeline, gaps: Sequence[Range]) -> list[Range]:
     if not gaps:
         return []
     extents, tasks = await survey(timeline, gaps[0][0], gaps[-1][1]), []
-    for task in each_task(extents, gaps, 0, timeline.archived):
+    for task in each_task(extents, gaps, 0, timeline.archived, timeline.schedule):
         tasks.append(task)
         if len(tasks) % _PLANNED_AT_ONCE == 0:
             await asyncio.sleep(0)
     return tasks
 
 
-def each_task(extents: Extents, gaps: Iterable[Range], after: int, through: int, nodes: int = 1) -> Iterator[Range]:
+def each_task(
+    extents: Extents, gaps: Iterable[Range], after: int, through: int, schedule: Schedule, nodes: int = 1
+) -> Iterator[Range]:
     """`plan_tasks`, one at a time. Tasks are smaller if there would be too few for that many nodes."""
     if not len(archives := extents[(extents[:, 4] > after) & (extents[:, 3] <= through)]):
         yield from gaps
         return
     minutes, totals = records_until(archives, after, through)
-    most = TASK_RECORDS if nodes == 1 else min(TASK_RECORDS, max(SHARED_TASK_RECORDS, totals[-1] / nodes))
+    # A task holds its counts in memory. With sums or views, a record counts once for each row that it may make.
+    rows = max((epoch.rows_for_an_event() for _, epoch in schedule if epoch.has_measures()), default=1)
+    most = TASK_RECORDS if nodes == 1 else min(TASK_RECORDS, max(SHARED_TASK_RECORDS, totals[-1] * rows / nodes))
+    most, most_if_long = most / rows, LONG_TASK_RECORDS / rows
 
     def reach(records: float) -> int:
         return int(np.interp(records, totals, minutes, right=2**31))
@@ -108,7 +123,7 @@ def each_task(extents: Extents, gaps: Iterable[Range], after: int, through: int,
             # No block crosses a period's end, so a task that did would only have to split its counts.
             end = _next_multiple(first, sharing.BLOCK_PERIOD)
             end = min(end, first_busy_day(first, end) if shared else _next_multiple(enough, DAY_MINUTES))
-            end = min(end, reach(before + most), max(first + 60, reach(before + LONG_TASK_RECORDS)))
+            end = min(end, reach(before + most), max(first + 60, reach(before + most_if_long)))
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             yield start, end
             start = end
@@ -178,6 +193,15 @@ def _reports(rule: str, advertiser: str, raised: dict[int, int]) -> Iterator[Exe
         yield Exemption(rule, 1, 0, start, end, advertiser, events)
 
 
+class ShareCounts(Struct, frozen=True):
+    """What `count_range` would find in the archives of one share."""
+
+    share: Share
+    counts: bytes
+    events: int
+    caught: Caught
+
+
 def count_range(
     store: FileStore,
     partition: int,
@@ -189,26 +213,65 @@ def count_range(
     start: int,
     end: int,
     explain: bool = False,
+    counted: Sequence[ShareCounts] = (),
 ) -> tuple[tuple[FileRef, ...], int, Caught]:
     """Blocks of what the records in (after, through] and [start, end) add under the epoch.
 
     Also how many records there are, and, to `explain`, which rules catch how many.
     """
-    schedule, counter = [(0, epoch)], Catcher() if explain else Counter()
+    own = {file.share for file in files} - {each.share for each in counted}
     selection = Selection(Minutes(start, end), after, through)
-    parts = selection.parts(store, files)
+    counts, events, caught = _count(store, settings, files, own, epoch, selection, explain)
+    events, caught = events + sum(each.events for each in counted), added(caught, *(each.caught for each in counted))
+    if not (tables := [packing.unpack(each.counts) for each in counted if each.counts]):
+        return counts.write(store, partition, [(0, epoch)]), events, caught
+    others = (Series.from_table(table, COUNT_NAMES, np.add) for table in tables)
+    total = with_overflow(Series.merge([counts.whole(), *others], np.add))
+    return write_blocks(store, partition, [(0, epoch)], {"counts": total}), events, caught
+
+
+def count_share(
+    store: FileStore,
+    settings: Settings,
+    files: Sequence[FileRef],
+    epoch: Epoch,
+    after: int,
+    through: int,
+    start: int,
+    end: int,
+    explain: bool,
+    share: Share,
+) -> ShareCounts:
+    """A share has no clicks, so no cap ties its counts to those of others."""
+    selection = Selection(Minutes(start, end), after, through)
+    counts, events, caught = _count(store, settings, files, {share}, epoch, selection, explain)
+    packed = packing.pack(counts.whole().to_table(Counter().table().schema)) if len(counts.basic) else b""
+    return ShareCounts(share, packed, events, caught)
+
+
+def _count(
+    store: FileStore,
+    settings: Settings,
+    files: Sequence[FileRef],
+    shares: Container[Share | None],
+    epoch: Epoch,
+    selection: Selection,
+    explain: bool,
+) -> tuple[Counted, int, Caught]:
+    """The files of other shares only show which records are duplicates."""
+    schedule, counter, after = [(0, epoch)], Catcher() if explain else Counter(), selection.after
+    parts = selection.parts(store, [file for file in files if file.share in shares])
     verdicts = None
     if is_unjudged(parts, schedule):
         verdicts = find_duplicates(store, settings, files, _narrow(selection, parts) if after else selection, schedule)
-    if after and caps_clicks(schedule):
+    if after and caps_clicks(schedule) and None in shares:
         clicks = _narrow(selection, [part for part in parts if part.group.clicks])
         earlier = replace(clicks, after=0, through=after, only_clicks=True)
-        counted = earlier.parts(store, files)
+        counted = earlier.parts(store, [file for file in files if file.share is None])
         again = find_duplicates(store, settings, files, earlier, schedule) if is_unjudged(counted, schedule) else None
         prime_parts(counter, earlier, counted, schedule, again)
-    counts, events = count_parts(counter, selection, parts, schedule, verdicts)
-    caught = counter.caught if isinstance(counter, Catcher) else {}
-    return write_blocks(store, partition, schedule, {"counts": counts}), events, caught
+    counts, events = count_apart(counter, batches_of(selection, parts, schedule, verdicts), schedule)
+    return counts, events, counter.caught if isinstance(counter, Catcher) else {}
 
 
 def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:

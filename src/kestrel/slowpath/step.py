@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel.archive import index, packing
+from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.archive.layout import write_archive
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer, Records
@@ -19,11 +20,11 @@ from kestrel.archive.refold import NEVER_SPREAD, adopt_runs, restore_fold
 from kestrel.archive.runs import discard_run, write_run
 from kestrel.archive.scan import Part, Selection
 from kestrel.archive.schema import EVENT_FIELDS
-from kestrel.archive.series import Integers, Series, distinct, group_rows, sort_order
+from kestrel.archive.series import Integers, distinct, group_rows, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, step_edges
-from kestrel.archive.tally import write_blocks
+from kestrel.archive.tally import counted_in, write_blocks
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import COUNT_NAMES, DUPLICATE, Counter
+from kestrel.counting.definition import DUPLICATE, Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.identities import own_ranges
@@ -37,11 +38,11 @@ from kestrel.errors import Damaged, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.slowpath.late import LateRecords
-from kestrel.slowpath.subtotals import subtotal_archive
+from kestrel.slowpath.subtotals import count_archive
 from kestrel.slowpath.tail import TailEvents, gather, size_of
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located, read_located
-from kestrel.timeline.absences import Absence
+from kestrel.timeline.absences import Absence, outside
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, Held
 from kestrel.timeline.revisions import ADVERTISERS
@@ -104,14 +105,18 @@ class Step(Struct, frozen=True):
     stretches: tuple[Placed, ...] = ()
     may_lack_events: bool = False
     """The stripe is broken, so its log may have lost some of the stretches' events."""
-    striped_counts: bytes = b""
+    striped_counts: tuple[bytes, ...] = ()
     """For the home: what stripes have archived in the windows that close."""
+    loaded: Loaded = NOTHING
+    """Inherited ids that the fast path had, which spare a new fold their archives."""
+    ends_era: bool = False
+    """The next step will have stripes' parts."""
 
     @property
     def may_defer(self) -> bool:
         """A part may not, since another part's amendment would carry a window's `through` past its records."""
         has_room = self.deferred is None or self.deferred.file.rows <= MOST_DEFERRED
-        return has_room and not (self.defers or self.is_part)
+        return has_room and not (self.defers or self.is_part or self.ends_era)
 
     @property
     def is_part(self) -> bool:
@@ -121,20 +126,19 @@ class Step(Struct, frozen=True):
     def with_files(self, timeline: Timeline, older_minutes: tuple[int, ...] = ()) -> "Step":
         """With only the files that it will probably read, since a whole catalog is slow to send to a worker."""
         since, older = self.settings.dedup_start(self.closed_until) - RECENT_MINUTES, Minutes(*older_minutes)
-        earliest = min((since, *older_minutes))
         lineage, deferred = timeline.lineage(share := self.lineage.share), None if share else timeline.deferred
         deferred = deferred and replace(deferred, file=timeline.files[deferred.file.name])
         without = timeline.unfoldable().union(_files_of(deferred))
         files = [
             file
             for kind in ("archive", "index")
-            for file in timeline.select(kind, earliest)
-            if file.name not in without and (file.end > since or older.overlaps(file.start, file.end))
+            for file in timeline.table.search(kind, lambda start, end: end > since or older.overlaps(start, end), share)
+            if file.name not in without
         ]
         if timeline.spread.serials:
             others = {file.stem for file in files if file.kind == "archive" and not lineage.may_need(file)}
             files = [file for file in files if file.stem not in others]
-        runs = timeline.spread.runs_of(share) if share else list(timeline.runs)
+        runs = timeline.spread.runs_of(share, timeline.spread.archiving) if share else list(timeline.runs)
         step = replace(self, absent=list(timeline.absent.values()), runs=runs, deferred=deferred, lineage=lineage)
         return replace(step, files=files, files_since=since, older_minutes=older_minutes, refolded=timeline.refolded)
 
@@ -196,7 +200,8 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     state = _resume(store, step, _rolling.pop((store.root, step.partition), None))
     state.fold.ids.settings = step.settings
     if state.epoch != (in_force := step.schedule[-1][1].number):
-        state.epoch, state.outdated_until = in_force, step.settings.first_unreached(step.through_time)
+        counted_until = [minute + 1 for minute, _, _ in state.fold.counter.changed()]
+        state.epoch, state.outdated_until = in_force, max([state.outdated_until, *counted_until])
     waiting, state.waiting, key = state.waiting, {}, (step.through, bool(earlier))
     try:
         records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
@@ -239,11 +244,9 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
         counter = _closing_counts(store, step, state, files)
-        table = counter.table(step.closed_until, close_until, dictionaries=True)
-        counts = Series.from_table(table, COUNT_NAMES, np.add)
-        for each in step.absent:
-            counts = counts.take(((counts.minute < each.uncounted_from) | (counts.minute >= each.end)).nonzero()[0])
-        files += write_blocks(store, home, step.schedule, {"counts": counts})
+        unknown = [(each.uncounted_from, each.end) for each in step.absent]
+        for minutes in outside(unknown, step.closed_until, close_until):
+            files += counted_in(counter.tallies, *minutes).write(store, home, step.schedule)
         digest = counter.digest(step.closed_until, close_until)
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
     cutover = replace(cutover, amended_runs=runs, held_in_stripes=_held_in_stripe(step, held))
@@ -282,7 +285,8 @@ def _closing_counts(store: FileStore, step: Step, state: _Rolling, written: list
         return own
     total = Counter()
     total.load(own.table(step.closed_until, step.close_until, dictionaries=True))
-    packing.load(step.striped_counts, total)
+    for counts in step.striped_counts:
+        packing.load(counts, total)
     return total
 
 
@@ -293,9 +297,8 @@ def _has_counts(state: _Rolling, schedule: Schedule, start: int) -> bool:
 
 def _count_again(store: FileStore, step: Step, written: list[FileRef]) -> Counter:
     """The windows that close. Each is counted again only then, however often the rules changed while it was open."""
-    counter, scope = Counter(), (step.closed_until, step.close_until, step.through)
-    list(subtotal_archive(store, step.settings, [*step.files, *written], step.schedule, *scope).add_to(counter))
-    return counter
+    scope = step.closed_until, step.close_until, step.through
+    return count_archive(store, step.settings, [*step.files, *written], step.schedule, scope)
 
 
 def _held(step: Step, records: Records, late: Mask) -> Held:
@@ -345,7 +348,8 @@ def _older_minutes(step: Step, records: Records) -> tuple[int, ...]:
 
 def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     basis = step.refolded, step.may_lack_events
-    state = state if state and state.basis == basis else None
+    # A broken stripe may have lost further events since its last step.
+    state = state if state and state.basis == basis and not step.may_lack_events else None
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)
@@ -354,7 +358,9 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
         return state
     fold = Fold(step.settings)
-    restore_fold(store, fold, step.files, step.closed_until, step.schedule, step.runs, lineage=step.lineage)
+    is_current = step.loaded.basis == (step.refolded, step.lineage.opened) and not step.may_lack_events
+    scope = step.files, step.closed_until, step.schedule, step.runs
+    restore_fold(store, fold, *scope, lineage=step.lineage, loaded=step.loaded if is_current else NOTHING)
     return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number, basis)
 
 
@@ -383,7 +389,7 @@ def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
     if records := packer.finish():
         # Folding comes after packing, so that a rule judges each distinct value once and not each record.
         for start in range(records.position.searchsorted(state.through, "right"), len(records), FOLD_ROWS):
-            state.duplicate += (_fold(step, state.fold, records, slice(start, start + FOLD_ROWS)) & DUPLICATE).tobytes()
+            state.duplicate += (_fold(step, state, records, slice(start, start + FOLD_ROWS)) & DUPLICATE).tobytes()
         records.duplicate[len(records) - len(state.duplicate) :] = np.frombuffer(state.duplicate, np.bool_)
     state.through = reached
     return _Folded(records, reached, through_time)
@@ -405,7 +411,7 @@ def _placed(step: Step) -> Iterator[tuple[int, Entry]]:
         position += entry.count
 
 
-def _fold(step: Step, fold: Fold, records: Records, rows: slice) -> NDArray[np.uint8]:
+def _fold(step: Step, state: _Rolling, records: Records, rows: slice) -> NDArray[np.uint8]:
     """`Fold.add`, with the ids in the order of the fold's tables and filters, which spares each a miss of the cache."""
     keying, columns = Keying(records.minute[rows], step.settings), records.columns(rows)
     keys, minute = keying.keys(columns, records.keys[rows]), keying.minute
@@ -413,10 +419,11 @@ def _fold(step: Step, fold: Fold, records: Records, rows: slice) -> NDArray[np.u
         sort_order((keys[:, 1] >> np.uint64(64 - _ORDERED_BITS)).view(np.int64)),
         np.empty(len(keys), np.uint8),
     )
-    flags[order] = fold.judge_keys(keys.take(order, axis=0), minute.take(order), step.closed_until)
+    flags[order] = state.fold.judge_keys(keys.take(order, axis=0), minute.take(order), step.closed_until)
     flags = keying.verdicts(flags)
     if step.lineage.share is None:
-        fold.counter.add(columns, step.schedule, np.logical_not(flags))
+        # Outdated minutes are counted from the archive when they close.
+        state.fold.counter.add(columns, step.schedule, np.logical_not(flags) & (columns.minute >= state.outdated_until))
     return flags
 
 

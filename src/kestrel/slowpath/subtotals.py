@@ -1,6 +1,6 @@
 """Counts windows that are not yet exact under other rules. Stored verdicts on duplicates are used where they hold."""
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 
@@ -8,14 +8,15 @@ from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import Selection
 from kestrel.archive.series import Integers
-from kestrel.archive.tally import count_batches, read_originals
+from kestrel.archive.tally import Batches, count_apart, read_originals
 from kestrel.counting.columns import Columns
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.identities import Identity, keys_under, own_ranges
 from kestrel.counting.shares import Share
 from kestrel.counting.subtotal import Subtotal, Uncapped
 from kestrel.counting.text import Keys, Mask
-from kestrel.settings import Settings
+from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.tail import TailEvents, gather
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located, read_located
@@ -38,11 +39,35 @@ def subtotal_archive(
 
     It counts the files of those shares, which by default are the files of the partition's own log.
     """
+    return _subtotal(_archived(store, settings, files, schedule, (start, end, through), shares), schedule)
+
+
+def count_archive(
+    store: FileStore, settings: Settings, files: Sequence[FileRef], schedule: Schedule, scope: tuple[int, int, int]
+) -> Counter:
+    """`subtotal_archive` added to a new counter, without copying the rows of sums and views."""
+    (basic, others), _ = count_apart(worker := Uncapped(), _archived(store, settings, files, schedule, scope), schedule)
+    nothing = (counter := Counter()).table()
+    others.load(basic.to_table(nothing.schema))
+    counter.tallies.take(others, END_OF_TIME)
+    list(Subtotal(nothing, worker.clicks(), worker.withheld).add_to(counter))
+    return counter
+
+
+def _archived(
+    store: FileStore,
+    settings: Settings,
+    files: Sequence[FileRef],
+    schedule: Schedule,
+    scope: tuple[int, int, int],
+    shares: Collection[Share | None] = (None,),
+) -> Batches:
+    start, end, through = scope
     selection = Selection(Minutes(start, end), through=through)
     parts = selection.parts(store, [file for file in files if file.share in shares])
     again = own_ranges(schedule, start, end) or is_unjudged(parts, schedule)
     verdicts = find_duplicates(store, settings, files, selection, schedule) if again else None
-    return _subtotal((read_originals(selection, part, verdicts) for part in parts), schedule)
+    return (batch for part in parts if len((batch := read_originals(selection, part, verdicts))[0]))
 
 
 def archived_keys(
@@ -70,7 +95,11 @@ def subtotal_tail(store: FileStore, tail: Located, uncounted: Integers, schedule
     return _subtotal(batches(), schedule)
 
 
-def _subtotal(batches: Iterable[tuple[Columns, Mask]], schedule: Schedule) -> Subtotal:
+def _subtotal(batches: Batches, schedule: Schedule) -> Subtotal:
     counter = Uncapped()
-    counts, _ = count_batches(counter, (batch for batch in batches if len(batch[0])), schedule)
-    return Subtotal(counts.to_table(counter.table().schema), counter.clicks(), counter.withheld)
+    (basic, others), _ = count_apart(counter, (batch for batch in batches if len(batch[0])), schedule)
+    counts = basic.to_table(counter.table().schema)
+    if others:
+        others.load(counts)
+        counts = others.table(dictionaries=True)
+    return Subtotal(counts, counter.clicks(), counter.withheld)

@@ -27,8 +27,7 @@ class TailEvents(NamedTuple):
         events = [entry for entry in entries if entry.events]
         counts = np.array([entry.count for entry in events], np.int64)
         shifts = np.array([entry.position for entry in events], np.int64) - (counts.cumsum() - counts)
-        payloads = [entry.payload for entry in events]
-        columns = Columns.from_rows(payloads[0] if len(payloads) == 1 else b"".join(payloads))
+        columns = Columns.from_rows([entry.payload for entry in events])
         if len(columns) != counts.sum():
             raise Damaged(f"log entries announce {counts.sum()} events, but hold {len(columns)}")
         position = shifts.repeat(counts) + np.arange(len(columns))

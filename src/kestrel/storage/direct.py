@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import threading
+from collections.abc import Iterable
 
 from kestrel.limits import MIB
 
@@ -54,3 +55,39 @@ def write_direct(descriptor: int, data: memoryview) -> None:
     fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
     while data:
         data = data[os.write(descriptor, data) :]
+
+
+def append_direct(descriptor: int, size: int, last_block: bytes, pieces: Iterable[bytes | memoryview]) -> bytes | None:
+    """Adds to the first `size` bytes of a file. Returns the next `last_block`, or None if direct writes don't work.
+
+    `last_block` is what the file holds of its last, partial block. The whole block is written again, as the page cache
+    would write it, and zeros fill the new last one. A failed call may be repeated. The file still needs a sync.
+    """
+    buffer, offset, used = _aligned.buffer, size - len(last_block), len(last_block)
+    buffer[:used] = last_block
+    try:
+        if not size:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        for each in pieces:
+            piece = memoryview(each)
+            while len(piece) > (room := len(buffer) - used):
+                buffer[used:], piece = piece[:room], piece[room:]
+                _write_all(descriptor, buffer, offset)
+                offset, used = offset + len(buffer), 0
+            buffer[used : used + len(piece)] = piece
+            used += len(piece)
+        padding = -used % ALIGNMENT
+        buffer[used : used + padding] = bytes(padding)
+        _write_all(descriptor, buffer[: used + padding], offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+        return None
+    return bytes(buffer[used - used % ALIGNMENT : used])
+
+
+def _write_all(descriptor: int, data: memoryview, offset: int) -> None:
+    done = 0
+    while done < len(data):
+        done += os.pwritev(descriptor, [data[done:]], offset + done)

@@ -1,11 +1,11 @@
-"""Reads parts of the files that lie in a bucket, several at a time and through a bounded cache in memory."""
+"""Reads parts of the files in a bucket or on other nodes, several at a time and through a bounded cache."""
 
 from __future__ import annotations
 
 import io
 import os
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, BinaryIO, NamedTuple, cast
@@ -23,6 +23,8 @@ REQUESTS_AT_ONCE = 128
 GAP_BYTES = 64 * 1024
 """Ranges this near share a request."""
 REQUEST_BYTES = 8 * MIB
+STRIPED_BYTES = 8 * MIB
+"""A larger archive of a stripe is read in parts, or a home's audits would fetch all that its stripes write."""
 _TAIL_BYTES = 64 * 1024
 _TAIL_SHARE = 1024
 """A file's footer nearly always lies within this fraction of it, or within `_TAIL_BYTES`."""
@@ -30,11 +32,16 @@ _TAIL_SHARE = 1024
 
 @dataclass(frozen=True)
 class Remote:
-    """A file in a bucket."""
+    """A file in a bucket, or on other nodes."""
 
     name: str
     ref: FileRef = field(compare=False)
     cache: RangeCache = field(compare=False)
+
+    @property
+    def is_awaited(self) -> bool:
+        """Even a step waits for other nodes, as it does for a whole download."""
+        return self.cache.waits or not self.ref.bucket
 
     @property
     def tail(self) -> Range:
@@ -50,9 +57,9 @@ class Remote:
         return cast(BinaryIO, _Stream(self))
 
     def damaged(self) -> KestrelError:
-        """The error for bytes that failed a checksum. Only a whole download tells whether the object is at fault."""
+        """The error for bytes that failed a checksum. Only a whole download tells whether the file is at fault."""
         self.cache.forget(self.name)
-        return MissingFiles([self.ref]) if self.cache.waits else _fetching([self.name])
+        return MissingFiles([self.ref]) if self.is_awaited else _fetching([self.name])
 
 
 class Range(NamedTuple):
@@ -77,33 +84,41 @@ class _Request:
 
 
 class RangeCache:
-    """For one thread. One that doesn't `wait` raises `Fetching` instead, and goes on fetching in the background."""
+    """For one thread. One that doesn't `wait` for the bucket raises `Fetching`, and goes on in the background."""
 
     def __init__(self, capacity: int = CACHE_BYTES, waits: bool = True) -> None:
         self.capacity = capacity
         self.waits = waits
         self.size = 0
+        self.from_holders: Callable[[FileRef, int, int], memoryview] | None = None
+        """Reads a part of a file that other nodes hold. Only workers can."""
         self._requests: OrderedDict[_Request, None] = OrderedDict()
         """The least recently used come first."""
         self._request_of: dict[Range, _Request] = {}
         self._threads = ThreadPoolExecutor(REQUESTS_AT_ONCE, "bucket")
 
+    def reads(self, ref: FileRef) -> bool:
+        """Whether a file that is not on this node is read in parts, or else fetched whole."""
+        is_large = ref.is_joined or (self.waits and ref.share is not None and ref.size > STRIPED_BYTES)
+        return bool(ref.bucket or (self.from_holders and is_large))
+
     def prefetch(self, ranges: Iterable[Range]) -> None:
         """Asks for those that the cache lacks, in order, as far as there is room for them all."""
         wanted = [*dict.fromkeys(map(_covering, ranges))]
-        room = self.capacity // 2 if self.waits else self.capacity
+        unawaited = [each for each in wanted if not each.file.is_awaited]
+        room = self.capacity if unawaited else self.capacity // 2
         for run in _runs([each for each in wanted if not self._use(each)]):
             extent = Range(run[0].file, run[0].offset, max(each.end for each in run) - run[0].offset)
             if (room := room - extent.size) < 0:
                 break
             self._start(extent, run)
-        if not self.waits and (names := {each.file.name for each in wanted if not self._has_come(each)}):
+        if names := {each.file.name for each in unawaited if not self._has_come(each)}:
             raise _fetching(names)
 
     def read(self, wanted: Range) -> memoryview:
         covering = _covering(wanted)
         request = self._use(covering) or self._start(covering, [covering])
-        if not self.waits and not self._has_come(covering):
+        if not wanted.file.is_awaited and not self._has_come(covering):
             raise _fetching([wanted.file.name])
         try:
             data = request.reply.result()
@@ -130,13 +145,16 @@ class RangeCache:
     def _start(self, extent: Range, ranges: list[Range]) -> _Request:
         while self._requests and self.size + extent.size > self.capacity:
             self._drop(next(iter(self._requests)))
-        ref = extent.file.ref
-        reply = self._threads.submit(Bucket(ref.bucket).read_now, ref, extent.offset, extent.size)
-        request = _Request(extent, ranges, reply)
+        request = _Request(extent, ranges, self._threads.submit(self._fetch, extent))
         self._requests[request] = None
         self._request_of.update(dict.fromkeys(ranges, request))
         self.size += extent.size
         return request
+
+    def _fetch(self, extent: Range) -> memoryview:
+        ref = extent.file.ref
+        read = self.from_holders if self.from_holders and not ref.bucket else Bucket(ref.bucket).read_now
+        return read(ref, extent.offset, extent.size)
 
     def _drop(self, request: _Request) -> None:
         request.reply.cancel()

@@ -6,10 +6,7 @@ import os
 import weakref
 from pathlib import Path, PosixPath
 
-import numpy as np
-
-_ALIGNMENT = 4096
-"""Of a direct read's offset, size and address."""
+from kestrel.storage.direct import ALIGNMENT
 
 
 class ColdPath(PosixPath):
@@ -25,20 +22,22 @@ class Reader:
 
     def read(self, offset: int, size: int) -> bytes | memoryview:
         """As `os.pread`."""
-        if self._direct:
-            try:
-                return self._read_directly(offset, size)
-            except OSError as error:
-                if error.errno != errno.EINVAL:  # The file system has no direct reads, or none of this alignment.
-                    raise
-                fcntl.fcntl(self._descriptor, fcntl.F_SETFL, 0)
-                self._direct = False
-        return os.pread(self._descriptor, size, offset)
+        return (read_cold if self._direct else os.pread)(self._descriptor, size, offset)
 
-    def _read_directly(self, offset: int, size: int) -> memoryview:
-        fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_DIRECT)
-        before = offset % _ALIGNMENT
-        whole = -(-(before + size) // _ALIGNMENT) * _ALIGNMENT
-        memory = np.empty(whole + _ALIGNMENT, np.uint8)
-        aligned = memory[-memory.ctypes.data % _ALIGNMENT :][:whole].data
-        return aligned[: os.preadv(self._descriptor, [aligned], offset - before)][before : before + size]
+
+def read_cold(descriptor: int, size: int, offset: int) -> bytes | memoryview:
+    """`os.pread` past the page cache, where that is possible."""
+    import numpy as np  # A serving process imports this module, and is much smaller without NumPy.
+
+    before = offset % ALIGNMENT
+    whole = -(-(before + size) // ALIGNMENT) * ALIGNMENT
+    memory = np.empty(whole + ALIGNMENT, np.uint8)
+    aligned = memory[-memory.ctypes.data % ALIGNMENT :][:whole].data
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        return aligned[: os.preadv(descriptor, [aligned], offset - before)][before : before + size]
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # The file system has no direct reads, or none of this alignment.
+            raise
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    return os.pread(descriptor, size, offset)

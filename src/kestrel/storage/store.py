@@ -131,9 +131,10 @@ class FileStore:
         return [self.path(ref.name) for ref in wanted]
 
     def sources(self, refs: Iterable[FileRef]) -> list[Source]:
-        """`need`, for a reader of parts: what only the bucket holds is read there."""
+        """`need`, for a reader of parts: what the bucket holds, and large files of other nodes, are read there."""
         wanted = list(refs)
-        remote = {ref.name: Remote(ref.name, ref, self.ranges) for ref in wanted if ref.bucket and not self.has(ref)}
+        elsewhere = (ref for ref in wanted if self.ranges.reads(ref) and not self.has(ref))
+        remote = {ref.name: Remote(ref.name, ref, self.ranges) for ref in elsewhere}
         paths = iter(self.need(ref for ref in wanted if ref.name not in remote))
         if remote:
             self.ranges.prefetch(file.tail for file in remote.values())

@@ -4,18 +4,24 @@ import asyncio
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.files.slices import summaries
+from kestrel.files.transfer import Urgency
+from kestrel.limits import MIB
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.compaction import Job, plan_for_stripes, worth_a_look
 from kestrel.slowpath.duties import run_compaction
-from kestrel.slowpath.parts import call_stripe
+from kestrel.slowpath.parts import JOB_TIMEOUT_S, call_stripe
 from kestrel.stripes.host import Host
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.topics import topic
 
 DUTY = "compacting stripes"
+PLAN_EVERY_S = 2.0
+SLOWEST_BYTES_PER_S = MIB
 
 
 @levels.new
@@ -26,26 +32,65 @@ class Compact(Struct, frozen=True):
     held_bytes: int
 
 
+@levels.new
+@topic(0x41D7C90E)
+class CopyMerged(Struct, frozen=True):
+    """Answered with the files and their holders."""
+
+    stripe: int
+    files: tuple[FileRef, ...]
+
+
 def install(node: Host) -> None:
     node.network.handle(Compact, partial(_compact, node))
+    node.network.handle(CopyMerged, partial(_copy, node))
 
 
 async def compact_stripes(node: Host, partition: Partition) -> bool:
-    """A duty. One stripe's failure does not waste the others' work."""
+    """A duty. No stripe waits for another's long job, and one's failure does not waste the others' work."""
+    timeline, running = partition.timeline, dict[int, asyncio.Task[bool]]()
+    failures: list[BaseException] = []
+
+    try:
+        while timeline.spread.stripes or running:
+            await summaries(timeline.table, worth_a_look, "archive")
+            for stripe, job in () if failures else plan_for_stripes(timeline).items():
+                if stripe not in running:
+                    running[stripe] = asyncio.create_task(_have_merged(node, partition, stripe, job))
+            if not running:
+                break
+            await asyncio.wait(running.values(), timeout=PLAN_EVERY_S, return_when=asyncio.FIRST_COMPLETED)
+            failures += filter(None, (task.exception() for task in running.values() if task.done()))
+            running = {stripe: task for stripe, task in running.items() if not task.done()}
+    finally:
+        for task in running.values():
+            task.cancel()
+    if failures:
+        raise failures[0]
+    return False
+
+
+async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) -> bool:
+    """The home learns the new files' names before they are copied, so that it tells no holder that they are garbage."""
     timeline = partition.timeline
-
-    async def run(request: Compact) -> bool:
-        return await partition.propose(await call_stripe(node, timeline, request.stripe, request, Rewrite))
-
-    if not (stripes := len(timeline.spread.stripes)):
-        return False
-    await summaries(timeline.table, worth_a_look, "archive")
-    requests = [Compact(*each, timeline.table.size() // stripes) for each in plan_for_stripes(timeline).items()]
-    for outcome in await asyncio.gather(*map(run, requests), return_exceptions=True):
-        if isinstance(outcome, BaseException):
-            raise outcome
-    return bool(requests)
+    timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
+    request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)))
+    rewrite = await call_stripe(node, timeline, stripe, request, Rewrite, timeout_s)
+    node.files.spreading |= (names := {file.name for file in rewrite.added})
+    try:
+        copying = CopyMerged(stripe, rewrite.added)
+        added = await call_stripe(node, timeline, stripe, copying, tuple[FileRef, ...], timeout_s)
+        return await partition.propose(replace(rewrite, added=added))
+    finally:
+        node.files.spreading -= names
 
 
 async def _compact(node: Host, request: Compact) -> Rewrite:
-    return await run_compaction(node, node.leading(request.stripe), request.job, request.held_bytes)
+    node.leading(request.stripe)
+    return await run_compaction(node, request.job, request.held_bytes)
+
+
+async def _copy(node: Host, request: CopyMerged) -> tuple[FileRef, ...]:
+    """A failure deletes nothing, since a repeat of the request may have succeeded."""
+    nodes = node.leading(request.stripe).replica.route.nodes
+    return tuple(await node.files.spread(request.files, nodes, Urgency.REPAIR))

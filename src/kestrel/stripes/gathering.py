@@ -6,29 +6,45 @@ from collections.abc import Sequence
 from copy import copy
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from kestrel.archive import packing
 from kestrel.cluster import layouts
 from kestrel.errors import Unavailable
+from kestrel.limits import MIB
+from kestrel.log.timing import Now
+from kestrel.partition.intake import SCREENED_BYTES
 from kestrel.partition.partition import Partition
+from kestrel.partition.screen import may_screen
 from kestrel.slowpath.lost_files import fold_without
 from kestrel.slowpath.parts import all_of
 from kestrel.stripes import rules
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import AskStretch, Report, RulesVersion
+from kestrel.stripes.survivors import is_survivor
 from kestrel.timeline.records import Announced, Gathered, Passed, Released
-from kestrel.timeline.stripes import Stamp, Stretch
+from kestrel.timeline.stripes import Seat, Stamp, Stretch
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
 DUTY = "gathering stripes"
-EVERY_S = 0.1
-"""If no reader asks for a round sooner."""
+EVERY_S = 2 * TICK_S
+"""If no reader asks for a round sooner. It begins when the gateways' turn has just reached the stripes."""
+BUSY_EVENTS = 2000
+"""After a round of so many, gateways send once in a tick at most. So readers can't make rounds more frequent."""
 LEAST_S = 0.02
 """Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
 LOOP_SHARE = 0.25
 """With many campaigns, rounds are also spaced so that adding up their counts takes only this much of the loop."""
 REPEATED_BYTES = 4096
 """Rules of up to this size go with every question, so that a stripe's new leader has them at once."""
-REPEAT_AFTER_S = 1.0
+REPEAT_AFTER_S, ANSWER_WITHIN_S = 1.0, 3.9
+"""A question may be lost, or its answer slow to travel. So it is repeated while the earlier calls go on."""
+STRETCH_BYTES = 64 * MIB
+"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
+COUNTS_BYTES = 2 * MIB
+"""Stretches are kept so short that a round's packed counts take about this much at most. Adding up a whole backlog
+with views would hold the loop until the leader was replaced, and then the next leader's too."""
 
 
 class _Told(NamedTuple):
@@ -42,7 +58,8 @@ class Gatherer:
     def __init__(self, node: Host, partition: Partition) -> None:
         self._node, self._partition, self._rounds = node, partition, partition.rounds
         self._round = partition.timeline.position, 0
-        self._busy_s = 0.0
+        self._busy_s = self._busy_until = 0.0
+        self._stretch_bytes = COUNTS_BYTES // max(1, len(partition.timeline.spread.stripes))
         self._told: dict[int, _Told] = {}
         self._rules_key: object = None
         self._schedule: object = None
@@ -51,16 +68,24 @@ class Gatherer:
     async def run(self) -> None:
         """Readers wait for it, so unlike other duties it takes no longer rest after a failure."""
         while True:
-            began, is_behind, self._busy_s = self._node.now().monotonic, False, 0.0
+            began, is_behind, self._busy_s = self._node.now(), False, 0.0
             with self._partition.trouble.attempt(DUTY):
                 is_behind = await self._advance()
             if not is_behind:
-                await asyncio.sleep(
-                    began + min(max(LEAST_S, self._busy_s / LOOP_SHARE), 2 * EVERY_S) - self._node.now().monotonic
-                )
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(began + EVERY_S - self._node.now().monotonic):
-                        await self._rounds.wanted.wait()
+                await self._rest(began)
+
+    async def _rest(self, began: Now) -> None:
+        def after_turn(period_s: float, least_s: float) -> float:
+            return least_s + until_next(period_s, AFTER_TURN_S - least_s, began.wall_ms / 1000)
+
+        least_s = min(max(LEAST_S, self._busy_s / LOOP_SHARE), 2 * EVERY_S)
+        due_s = after_turn(EVERY_S, least_s)
+        if began.monotonic < self._busy_until:
+            least_s = after_turn(TICK_S, least_s)
+        await asyncio.sleep(began.monotonic + least_s - self._node.now().monotonic)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(began.monotonic + due_s - self._node.now().monotonic):
+                await self._rounds.wanted.wait()
 
     async def _advance(self) -> bool:
         """Returns whether there is more to do at once."""
@@ -80,7 +105,7 @@ class Gatherer:
     async def _gather(self) -> bool:
         partition, timeline = self._partition, self._partition.timeline
         began, basis, switching = partition.stamp(), timeline.counting_basis(), self._rounds.switching
-        reports = await all_of(map(self._ask, [self._request(index) for index in range(len(timeline.spread.stripes))]))
+        reports = await all_of(map(self._ask, list(map(self._request, timeline.spread.seats()))))
         if failure := next((each.failure for each in reports if each.failure), None):
             await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
             raise Unavailable(failure.cause)
@@ -95,27 +120,30 @@ class Gatherer:
             None if None in pending else packing.add_up(filter(None, pending)),
         )
         self._busy_s = self._node.now().monotonic - adding_from
+        self._stretch_bytes = _fitting_bytes(record) or self._stretch_bytes
+        if (events := sum(each.events for each in record.stretches)) >= BUSY_EVENTS:
+            self._busy_until = adding_from + 2 * EVERY_S
         if switching != self._rounds.switching:
             return False
-        return await partition.propose(record, 1 + sum(each.events for each in record.stretches)) and is_complete
+        return await partition.propose(record, 1 + events) and is_complete
 
-    def _request(self, index: int) -> AskStretch:
-        timeline, loss = self._partition.timeline, self._partition.replica.route.loss
-        spread, stripe = timeline.spread, copy(timeline.spread.stripes[index])
-        # The stripe may have followed records that this log has lost.
-        stripe.broken |= bool(loss and loss.accepted_term and stripe.planned < loss.resume)
+    def _request(self, seat: Seat) -> AskStretch:
+        timeline = self._partition.timeline
+        spread, stripe = timeline.spread, copy(seat.stripe)
+        stripe.broken |= is_survivor(self._partition, stripe)
         barrier, told = spread.announced or spread.barrier, self._told.get(stripe.number, _Told())
-        (version, extracted), released = self._current_rules(), released_to(timeline, index)
+        (version, extracted), released = self._current_rules(), released_to(timeline, seat)
         return AskStretch(
             self._round,
             stripe,
-            barrier,
+            replace(barrier, accepting=False) if seat.is_retiring else barrier,
             spread.announced is not None,
             timeline.time if barrier.settings == timeline.settings else 0,
             timeline.refolded,
             version,
             b"" if told.rules == version and len(extracted) > REPEATED_BYTES else extracted,
             None if told.stamp == released.stamp else released,
+            min(self._stretch_bytes, SCREENED_BYTES if may_screen(timeline) else STRETCH_BYTES),
         )
 
     async def _ask(self, request: AskStretch) -> Report:
@@ -127,17 +155,29 @@ class Gatherer:
 
     async def _call(self, request: AskStretch) -> Report:
         """Readers wait for it, so a silent stripe is asked again. If it is only slow, the calls share one answer."""
-        number = request.stripe.number
-        while self._partition.timeline.spread.share_of(number):
-            if layouts.has_ended(self._node.view.documents, number):  # This log has lost the records of that.
-                end, lost = request.stripe.gathered, request.stripe.lost_with_its_log()
-                return Report(Stretch(number, end, end, barrier=request.barrier.position, lost=lost, broken=True), True)
-            try:
-                async with asyncio.timeout(REPEAT_AFTER_S):
+        number, calls = request.stripe.number, set[asyncio.Task[Report | None]]()
+
+        async def call() -> Report | None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ANSWER_WITHIN_S):
                     return await self._node.leaders.call(number, request, Report)
-            except TimeoutError:
+            return None
+
+        try:
+            while self._partition.timeline.spread.seat_of(number):
+                if layouts.has_ended(self._node.view.documents, number):  # This log has lost the records of that.
+                    end, lost = request.stripe.gathered, request.stripe.lost_by_dropping(request.stripe.gathered)
+                    stretch = Stretch(number, end, end, barrier=request.barrier.position, lost=lost, broken=True)
+                    return Report(stretch, True)
+                calls.add(asyncio.create_task(call()))
+                done, calls = await asyncio.wait(calls, timeout=REPEAT_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
+                if report := next(filter(None, await asyncio.gather(*done)), None):
+                    return report
                 self._partition.trouble.note(DUTY, Unavailable(f"log {number} is slow to answer, or has no leader"))
-        raise Unavailable(f"log {number} has been replaced")
+        finally:
+            for each in calls:
+                each.cancel()
+        return Report(Stretch(number, request.stripe.gathered, request.stripe.gathered))  # The round will be void.
 
     def _current_rules(self) -> tuple[RulesVersion, bytes]:
         timeline, switching = self._partition.timeline, self._rounds.switching
@@ -149,6 +189,12 @@ class Gatherer:
         return self._rules
 
 
+def _fitting_bytes(record: Gathered) -> int:
+    """How long the next stretches may be, or 0 if the round doesn't tell. Counts grow no faster than their events."""
+    counts = len(record.counts) + len(record.pending or b"")
+    return max(each.size for each in record.stretches) * COUNTS_BYTES // max(1, counts)
+
+
 def is_barrier_due(timeline: Timeline) -> bool:
     """The floor rises with every closing, so only a cut of retention needs a barrier for that."""
     last, due = timeline.spread.barrier, timeline.next_barrier()
@@ -157,12 +203,11 @@ def is_barrier_due(timeline: Timeline) -> bool:
     return timeline.spread.announced is None and (differs or is_cut)
 
 
-def released_to(timeline: Timeline, index: int) -> Released:
-    stripes = timeline.spread.stripes
-    runs = tuple(timeline.spread.runs_of((index, len(stripes))))
+def released_to(timeline: Timeline, seat: Seat) -> Released:
+    runs = tuple(timeline.spread.runs_of(seat.share, seat.era))
     stamp = timeline.archived, timeline.switched, runs[-1].file.last if runs else 0
     absent = tuple(timeline.absent.values())
-    return Released(stamp, stripes[index].archived, timeline.archived, timeline.exact_until, runs, absent)
+    return Released(stamp, seat.stripe.archived, timeline.archived, timeline.exact_until, runs, absent)
 
 
 def _up_to_first_suspension(reports: Sequence[Report]) -> list[Report]:

@@ -28,6 +28,8 @@ class AskStretch(Struct, frozen=True):
     """May be empty if the stripe's last answer was under that version."""
     released: Released | None
     """None if the stripe has logged it."""
+    most_bytes: int
+    """Of the stretch's events, unless its first entry has more."""
 
 
 class Report(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """A stripe's side of a round: it logs what its home tells it, and reports its next stretch."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterator
 from weakref import WeakKeyDictionary
 
@@ -8,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from kestrel.counting.fold import LATE
+from kestrel.counting.opening import StillOpening
 from kestrel.errors import Damaged, Invalid, NotLeader, Unavailable, Unconfirmed
 from kestrel.fastpath.stripe import StripeState
 from kestrel.limits import MIB
@@ -15,7 +17,6 @@ from kestrel.log.entry import Entry
 from kestrel.partition.home_clock import HomeClock
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.failures import Failure
-from kestrel.slowpath.tail import gather
 from kestrel.slowpath.untried import append_unserved
 from kestrel.storage.store import Unfetchable
 from kestrel.stripes.host import Host
@@ -25,10 +26,10 @@ from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
 
 DUTY = "reporting to its partition"
-STRETCH_BYTES = 64 * MIB
-"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
-BATCH_BYTES = MIB
-"""This much fits a core's cache."""
+FAILING_S = 5.0
+"""The whole partition waits for each stripe. So a leader whose reports have failed for this long gives way."""
+HOLD_S = 0.07
+"""The answer waits this long at most for the events that have arrived. Otherwise they would wait for a whole round."""
 
 
 class Reporter:
@@ -53,23 +54,33 @@ class Reporter:
         return outcome
 
     async def _outcome(self, partition: Partition, request: AskStretch) -> Report | Unavailable:
-        troubles = partition.trouble
-        with troubles.attempt(DUTY):
-            try:
-                return await self._work(partition, request)
-            except (NotLeader, Unconfirmed) as error:  # The call goes on to the next leader.
-                return NotLeader(str(error))
-        return Unavailable(f"log {partition.number}: {troubles[DUTY]}")
+        rounds, troubles, began = partition.rounds, partition.trouble, self._node.now().monotonic
+        outcome: Report | Unavailable
+        try:
+            outcome = await self._work(partition, request)
+        except (NotLeader, Unconfirmed) as error:  # The call goes on to the next leader.
+            outcome = NotLeader(str(error))
+        except Exception as error:
+            troubles.note(DUTY, error)
+            rounds.failing_since = rounds.failing_since or began
+            if self._node.now().monotonic > rounds.failing_since + FAILING_S and not isinstance(error, StillOpening):
+                partition.give_way(f"this node could not report to its partition, so it lets others lead: {error}")
+            if isinstance(error, Unfetchable):
+                return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
+            return Unavailable(f"log {partition.number}: {troubles[DUTY]}")
+        troubles.clear(DUTY)
+        rounds.failing_since = None
+        return outcome
 
     async def _work(self, partition: Partition, request: AskStretch) -> Report:
         if not isinstance(state := partition.state, StripeState):
             raise Invalid(f"log {partition.number} is not a stripe")
+        asked_at = self._node.now().monotonic
         broken = await _follow(partition, state, request)
-        try:
-            rules = await self._rules_for(partition, request)
-            return await _report(partition, state, request, rules, broken)
-        except Unfetchable as error:
-            return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(asked_at + HOLD_S - self._node.now().monotonic):
+                await partition.intake.pass_on(asked_at)
+        return await _report(partition, state, request, await self._rules_for(partition, request), broken)
 
     async def _rules_for(self, partition: Partition, request: AskStretch) -> Rules:
         rules = self._rules.get(partition)
@@ -119,8 +130,9 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         raise NotLeader(f"{partition.node.name} is not ready to lead log {partition.number}")
     after, following = request.stripe.gathered, state.following
     start, limit = state.mark_at(after), stretch_limit(state, request)
-    end = max(start, state.stretch_end(after, limit, STRETCH_BYTES))
+    end = max(start, state.stretch_end(after, limit, request.most_bytes))
     through = max(after, end.position)
+    dropped = request.stripe.lost_by_dropping(state.timeline.archived) if broken else ()
     stretch = Stretch(
         partition.number,
         after,
@@ -128,18 +140,18 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         end.events - start.events,
         end.bytes - start.bytes,
         barrier=request.barrier.position if request.is_announced and through >= limit else 0,
-        lost=tuple(each for each in state.timeline.lost if after < each[1] <= through),
+        lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
         broken=broken,
+        late_hours=state.late_hours(start.position, through),
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)
     if not stretch.events:
         return report
     verdicts, batches, late = state.verdicts(start.position), [], 0
-    entries = _events(partition, start.position, through)
-    while some := gather(entries, BATCH_BYTES):
-        flags = np.concatenate([verdicts[entry.position] for entry in some])
-        batches.append(Batch(b"".join(entry.payload for entry in some), np.logical_not(flags)))
+    for entry in entries_of_events(partition, start.position, through):
+        flags, columns = verdicts[entry.position], state.take_decoded(entry.position)
+        batches.append(Batch(entry.payload, np.logical_not(flags), columns))
         late += int(np.count_nonzero(flags & LATE))
     counts = await rules.count(batches)
     stretch = replace(stretch, late=late, exempt=tuple(counts.exempt))
@@ -151,10 +163,10 @@ def stretch_limit(state: StripeState, request: AskStretch) -> int:
     return state.following.adopted if request.is_announced else state.position
 
 
-def _events(partition: Partition, after: int, through: int) -> Iterator[Entry]:
+def entries_of_events(partition: Partition, after: int, through: int) -> Iterator[Entry]:
     while after < through:
         try:
-            entries = partition.log.read(after + 1, BATCH_BYTES)
+            entries = partition.log.read(after + 1, MIB)
         except Damaged as error:
             partition.node.replication.rejoin(partition, error)
             raise NotLeader(str(error)) from error

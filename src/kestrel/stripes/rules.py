@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from kestrel.archive import packing
 from kestrel.archive.scan import END_OF_LOG
+from kestrel.counting.batches import Rows
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
@@ -34,11 +35,12 @@ UNPLACED = END_OF_LOG // 2
 
 
 class Batch(NamedTuple):
-    """Some neighbouring entries of a stretch."""
+    """An entry of a stretch."""
 
-    rows: bytes
+    rows: Rows
     counted: Mask
     """Which of the events are neither late nor duplicates."""
+    decoded: Columns | None = None
 
 
 class Counts(NamedTuple):
@@ -160,7 +162,7 @@ class Rules:
 def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:
     position = UNPLACED
     for batch in batches:
-        yield Columns.from_rows(batch.rows, position)
+        yield Columns.from_rows(batch.rows, position) if batch.decoded is None else batch.decoded.placed(position)
         position += len(batch.counted)
 
 

@@ -1,17 +1,17 @@
 """Gives a stripe its fold. A stripe lists no files, so it asks its home which ones hold the ids that it needs.
 
-A planned stripe goes on asking, and follows the archive until the home opens it.
+A planned stripe goes on asking, and follows the old logs until the home opens it.
 """
 
 import asyncio
-from collections.abc import Callable
+import math
 from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import levels
-from kestrel.archive.refold import inherit_ids, restore_ids
+from kestrel.archive.refold import restore_ids
 from kestrel.counting.fold import Fold
 from kestrel.errors import NotFound, NotLeader, Unavailable
 from kestrel.fastpath.rebuild import Rebuild
@@ -21,12 +21,22 @@ from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
 from kestrel.slowpath.lost_files import fold_without
 from kestrel.storage.store import Unfetchable, with_files
+from kestrel.stripes import tails
 from kestrel.stripes.host import Host
+from kestrel.stripes.loading import Loader, Work
+from kestrel.stripes.sharing import fetch_among_planned
+from kestrel.stripes.survivors import is_survivor, is_unsound
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
 
-ASK_EVERY_S, DRAINING_EVERY_S = 0.25, 0.02
+ANSWER_WITHIN_S = 0.25
+"""A home that has no news for a planned stripe holds its question this long."""
+CUT_EVERY_S = 0.1
+"""Planned stripes trail the old logs by about this long."""
+PROGRESS = 0.7
+"""A planned stripe is still catching up while each load takes less than this share of the last one's time."""
+HEAD_START_S = 1.0
 _TIMEOUT_S = 30.0
 
 
@@ -39,6 +49,8 @@ class AskHistory(Struct, frozen=True):
     released: int
     after: int = 0
     """It has the ids up to this position of the home."""
+    is_following: bool = False
+    """It has loaded the last answer, so this one may wait for news."""
     is_warm_leader: bool = False
     unfetchable: tuple[str, ...] = ()
 
@@ -46,11 +58,15 @@ class AskHistory(Struct, frozen=True):
 class History(Struct, frozen=True):
     settings: Settings
     exact_until: int
+    closed_until: int
     refolded: int
     lineage: Lineage
-    """For a planned stripe, `opened` is where the archive ends now."""
+    """Its `opened` is where the earlier logs' archived impressions end."""
     files: list[FileRef]
-    is_open: bool
+    pieces: list[tails.Piece]
+    """Their later ones."""
+    opened: int | None
+    """Once the stripe is open, where they all end."""
     is_draining: bool
 
 
@@ -62,19 +78,62 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
     partition = node.leading(home_of(request.stripe))
     if request.unfetchable:
         await fold_without(node.files.fetch, partition, request.unfetchable, partition.replica.route.nodes)
-    timeline, spread = partition.timeline, partition.timeline.spread
-    if timeline.archived < request.released or request.stripe > stripe_number(partition.number, spread.serials):
-        raise NotLeader(f"{node.name} no longer leads partition {partition.number}")
-    if (share := spread.share_of(request.stripe)) is None:
+    timeline, resizing = partition.timeline, partition.resizing
+    if request.is_warm_leader:
+        resizing.caught_up_at[request.stripe] = node.now().monotonic
+
+    def is_decided() -> bool:
+        return not ((plan := timeline.spread.resize) and request.stripe in plan.stripes)
+
+    if request.is_following:
+        await partition.rest(ANSWER_WITHIN_S, lambda: is_decided() or _known_until(partition) > request.after)
+        if not resizing.cuts or resizing.cuts[-1] <= request.after:
+            await partition.rest(resizing.cut_at + CUT_EVERY_S - node.now().monotonic, is_decided)
+    return _history(node.leading(partition.number), request)
+
+
+def _known_until(partition: Partition) -> int:
+    """How far planned stripes may load. What a broken stripe has not archived may yet turn out to be lost."""
+    timeline = partition.timeline
+    if any(is_unsound(partition, each) for each in timeline.spread.stripes):
+        return timeline.archived
+    return partition.state.last_events_by(timeline.position)
+
+
+def _history(partition: Partition, request: AskHistory) -> History:
+    timeline, spread, resizing = partition.timeline, partition.timeline.spread, partition.resizing
+    seat, planned = spread.seat_of(request.stripe), spread.resize.stripes if spread.resize else ()
+    is_ahead = timeline.archived < request.released and not (seat and is_survivor(partition, seat.stripe))
+    if is_ahead or request.stripe > stripe_number(partition.number, spread.serials):
+        raise NotLeader(f"{partition.node.name} no longer leads partition {partition.number}")
+    if seat:
+        # An unsound stripe's events are counted again from its archives, so it need not wait for logs that may be gone.
+        share, opened = seat.share, seat.era.opened
+        tails.cut(partition, end := 0 if is_unsound(partition, seat.stripe) else opened)
+        lineage = timeline.lineage(share, min(opened, timeline.archived))
+    elif request.stripe in planned:
+        share, opened = (planned.index(request.stripe), len(planned)), None
+        if partition.node.now().monotonic >= resizing.cut_at + CUT_EVERY_S / 2:
+            tails.cut(partition, _known_until(partition))
+        end = min(_known_until(partition), max(resizing.cuts, default=0))
+        lineage = timeline.lineage(share, timeline.archived)
+    else:
         raise NotFound(f"partition {partition.number} no longer uses log {request.stripe}")
-    if request.is_warm_leader and request.after == timeline.archived:
-        partition.rounds.warm.add(request.stripe)
-    is_open = any(each.number == request.stripe for each in spread.stripes)
-    lineage = timeline.lineage(share, None if is_open else timeline.archived)
-    exact_until = request.exact_until or timeline.exact_until
-    recent = timeline.foldable(timeline.settings.dedup_start(exact_until))
-    files = [file for file in recent if file.last > request.after and lineage.may_need(file)]
-    return History(timeline.settings, exact_until, timeline.refolded, lineage, files, is_open, spread.is_draining)
+    exact_until, files = request.exact_until or timeline.exact_until, []
+    if request.after < timeline.archived:
+        recent = timeline.foldable(timeline.settings.dedup_start(exact_until))
+        files = [file for file in recent if file.last > request.after and lineage.may_need(file)]
+    return History(
+        timeline.settings,
+        exact_until,
+        timeline.closed_until,
+        timeline.refolded,
+        replace(lineage, runs=()) if request.after else lineage,
+        files,
+        tails.pieces(partition, share, request.after, end),
+        opened,
+        spread.is_draining,
+    )
 
 
 async def fold_from_archive(node: Host, partition: Partition, state: StripeState, rebuild: Rebuild) -> Fold:
@@ -88,36 +147,48 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
             await asyncio.sleep(_TIMEOUT_S)  # This replica is about to be deleted, so there is nothing to report yet.
             raise
 
-    async def in_thread(work: Callable[[Callable[[], bool]], None]) -> None:
+    async def in_thread(work: Work) -> None:
         """Remembering an id twice does no harm, so work that lacked a file is simply done again."""
-        try:
-            await with_files(node.files, lambda: asyncio.to_thread(rebuild.compute, work))
-        except Unfetchable as error:
-            # Going on without a file hides the open windows. A resize that can still wait is not worth that.
-            if partition.replica.leader and (history.is_open or history.is_draining):
-                await ask(replace(first, unfetchable=error.names))
-            raise
+        await with_files(node.files, lambda: asyncio.to_thread(rebuild.compute, work))
 
-    history = await ask(first)
-    fold, known, refolded = Fold(history.settings), 0, history.refolded
+    if (history := await ask(first)).opened is None and history.lineage.runs:
+        await fetch_among_planned(node, partition, history.lineage.runs)
+        history = await ask(first)  # That may have taken long enough for another run.
     await fetch_runs(node.files.fetch, store, [*history.lineage.runs, *rebuild.runs], partition.replica.route.nodes)
-    lineage = history.lineage
-    while True:
-        fold.ids.settings = history.settings
-        fold.forget(history.exact_until)
-        if known < lineage.opened:
-            await in_thread(partial(inherit_ids, store, fold, history.files, history.exact_until, lineage, known))
-        elif not history.is_open:
-            await asyncio.sleep(DRAINING_EVERY_S if history.is_draining else ASK_EVERY_S)
-        if history.is_open:
-            break
-        known = max(known, lineage.opened)
-        history = await ask(replace(first, after=known, is_warm_leader=partition.replica.leader is not None))
-        lineage = replace(history.lineage, runs=())
-        if history.refolded != refolded:
-            raise Unavailable("a file that this fold was built without is back")
-    if first.released > lineage.opened:
-        own = history.files, history.exact_until, rebuild.runs, lineage, first.released
-        await in_thread(partial(restore_ids, store, fold, *own))
-    state.refolded = refolded
+    fold, refolded, last_took_s = Fold(history.settings), history.refolded, math.inf
+    loader = Loader(node, home_of(partition.number), fold, in_thread)
+    try:
+        while True:
+            fold.ids.settings, began = history.settings, node.now().monotonic
+            scope = history.files, history.exact_until, history.lineage, history.pieces, history.closed_until
+            has_all = await loader.load(*scope)
+            if has_all and history.opened is not None:
+                break
+            took_s = node.now().monotonic - began
+            is_warm = has_all and bool(partition.replica.leader) and not CUT_EVERY_S < took_s < PROGRESS * last_took_s
+            if not has_all:
+                await asyncio.sleep(CUT_EVERY_S)
+            last_took_s = took_s if has_all else math.inf
+            history = await ask(replace(first, after=loader.through, is_following=True, is_warm_leader=is_warm))
+            if history.refolded != refolded:
+                raise Unavailable("a file is back, or events are lost, since this fold was begun")
+        if first.released > history.opened:
+            own = history.files, history.exact_until, rebuild.runs, history.lineage, first.released
+            await in_thread(partial(restore_ids, store, fold, *own))
+    except Unfetchable as error:
+        # Going on without a file hides the open windows. A resize that can still wait is not worth that.
+        if partition.replica.leader and (history.opened is not None or history.is_draining):
+            await ask(replace(first, unfetchable=error.names))
+        raise
+    await _let_leader_open(partition, state)
+    if state.following.released <= history.opened:
+        state.keys = loader.loaded(refolded)
+    state.refolded, state.opened = refolded, history.opened
     return fold
+
+
+async def _let_leader_open(partition: Partition, state: StripeState) -> None:
+    """A leader hands over to a standby whose fold is ready first, and that would lengthen the pause."""
+    replica, due_at = partition.replica, partition.node.now().monotonic + HEAD_START_S
+    while not (replica.leader or state.following.adopted) and partition.node.now().monotonic < due_at:
+        await asyncio.sleep(HEAD_START_S / 20)

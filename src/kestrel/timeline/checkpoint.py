@@ -1,34 +1,73 @@
-"""A timeline as bytes, for the log's checkpoint and for backups."""
+"""A timeline as bytes, for the log's checkpoint and for backups.
 
-from typing import TypeVar
+From level 5 on, `files` is left out. `days` has them instead, in compressed lists that are made and read one at a time.
+"""
+
+from typing import Generic, TypeVar
 
 import msgspec
+from msgspec import Struct
 from msgspec.structs import astuple
 
 from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.timeline.old_losses import mark_old_losses
 from kestrel.timeline.prefix import Prefix
-from kestrel.timeline.table import FileTable
+from kestrel.timeline.table import FILES_AT_ONCE, FileTable, map_entries, pack
 
 T = TypeVar("T", bound=Prefix)
 
+_MAP_32 = b"\xdf"
+
+
+class _Days(Struct):
+    days: list[bytes] = []
+
+
+def encode_some(timeline: Prefix) -> bool:
+    """Returns whether `encode` has little left to do. Only the days that have changed are encoded again."""
+    return timeline.table.summarise_some(pack if timeline.level >= levels.NEWEST else map_entries)
+
 
 def encode(timeline: Prefix) -> bytes:
-    # The files come last, so that their megabytes are copied only once.
-    others = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True))
+    others, table = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True)), timeline.table
     del others["files"]
-    return b"".join([msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), *timeline.table.encoded()])
+    if timeline.level >= levels.NEWEST:
+        return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
+    # The files come last, so that their megabytes are copied only once.
+    head = msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), _MAP_32, len(table).to_bytes(4, "big")
+    return b"".join([*head, *(day.summary(map_entries) for day in table.days())])
+
+
+class Decoding(Generic[T]):
+    """Reads a checkpoint a few days at a time, since a long list of files takes a node's loop half a second."""
+
+    def __init__(self, state: bytes, cls: type[T]) -> None:
+        self.state = state
+        self._timeline = timeline = msgspec.msgpack.decode(state, type=cls)
+        if not 1 <= timeline.level <= levels.NEWEST:
+            raise Damaged(f"checkpoint format {timeline.level} is unknown to this release; upgrade the node")
+        timeline.files = FileTable(timeline.files)
+        self._days = msgspec.msgpack.decode(state, type=_Days).days[::-1]
+
+    def some(self) -> T | None:
+        """Gives the timeline once it is whole."""
+        timeline, enough = self._timeline, len(self._timeline.files) + 4 * FILES_AT_ONCE
+        while self._days:
+            if len(timeline.files) >= enough:
+                return None
+            timeline.table.add_day(self._days.pop())
+        if timeline.level == 1:
+            timeline.last_replay = timeline.last_epoch
+        if timeline.level < 4:
+            timeline.unnamed = True
+            mark_old_losses(timeline)
+        timeline.level = max(timeline.level, levels.PREVIOUS)
+        return timeline
 
 
 def decode(state: bytes, cls: type[T]) -> T:
-    timeline = msgspec.msgpack.decode(state, type=cls)
-    if not 1 <= timeline.level <= levels.NEWEST:
-        raise Damaged(f"checkpoint format {timeline.level} is unknown to this release; upgrade the node")
-    if timeline.level == 1:
-        timeline.last_replay = timeline.last_epoch
-    if timeline.level < 4:
-        timeline.unnamed = True
-        mark_old_losses(timeline)
-    timeline.level, timeline.files = max(timeline.level, levels.PREVIOUS), FileTable(timeline.files)
+    decoding = Decoding(state, cls)
+    while (timeline := decoding.some()) is None:
+        pass
     return timeline

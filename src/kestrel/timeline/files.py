@@ -11,6 +11,9 @@ from kestrel.counting.schedule import layer_ranges
 from kestrel.counting.shares import Share
 
 RUN_SUFFIX = ".run"
+VIEWS_SUFFIX = ".views.block"
+FULL_ROWS, FULL_BYTES = 32_000_000, 2**30
+"""The most that compaction puts into one archive, unless its partition has very many."""
 
 FileKind = Literal["archive", "index", "block", "books", "list", "emptied", "incoming"]
 
@@ -47,6 +50,16 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     def stem(self) -> str:
         """An archive shares it with its index."""
         return self.name.rpartition(".")[0]
+
+    @property
+    def is_joined(self) -> bool:
+        """Made of several full archives, or the index of such a one. It is too large to fetch for a few records."""
+        return self.kind in ("archive", "index") and (self.rows > FULL_ROWS or self.size > FULL_BYTES)
+
+    @property
+    def has_only_views(self) -> bool:
+        """Compaction gives views blocks of their own. They are far larger, so a day of them takes many files."""
+        return self.name.endswith(VIEWS_SUFFIX)
 
     def overlaps(self, start: int, end: int) -> bool:
         return self.start < end and start < self.end

@@ -57,9 +57,9 @@ class Prefix(Struct):
     position: int = 0
     time: int = 0
     floor: int = 0
-    """Minutes before this have expired."""
+    """The raw records of earlier minutes have expired. For their counts, see `counts_floor`."""
     kept: int = 0
-    """Blocks and the schedule reach back to here: below the floor, while billed periods there lack a final count."""
+    """Blocks and the schedule reach back to here: below `counts_floor` while billed periods lack a final count."""
     settled: int = 0
     """The books hold the final counts of the periods that end by this minute: billed ones, and uninvoiced days."""
     carried_from: int | None = None
@@ -145,6 +145,8 @@ class Prefix(Struct):
     """Only in a checkpoint: the counts of `spread.current` and `spread.pending`."""
     following: Annotated[Following | None, levels.NEW] = None
     """Set if this log is a stripe."""
+    own_counts_floor: Annotated[int | None, levels.NEW] = None
+    """Set once counts have a retention of their own."""
 
     @property
     def table(self) -> FileTable:
@@ -173,13 +175,6 @@ class Prefix(Struct):
         return bool(self.spread.stripes) or self.exact_until < self.spread.counted_until
 
     @property
-    def is_drained(self) -> bool:
-        """Whether the stripes have stopped taking events, and all that they took is archived and judged."""
-        spread = self.spread
-        has_stopped = spread.is_draining and not (spread.stripes and spread.barrier.accepting)
-        return has_stopped and not (spread.announced or spread.rounds or self.deferred)
-
-    @property
     def in_force(self) -> Epoch:
         return self.schedule[-1][1]
 
@@ -193,6 +188,21 @@ class Prefix(Struct):
     def final_until(self) -> int:
         """The counts of earlier minutes can never change: they have expired, and no replay has staged others."""
         return min(self.floor, self.replay.start) if self.replay else self.floor
+
+    @property
+    def counts_floor(self) -> int:
+        """The counts of earlier minutes have expired. It is never above `floor`."""
+        return self.floor if self.own_counts_floor is None else self.own_counts_floor
+
+    @property
+    def counts_outlast(self) -> bool:
+        """Whether counts still matter once their raw records have expired: to readers, or to invoices."""
+        return self.own_counts_floor is not None or bool(self.books)
+
+    @property
+    def fileable_until(self) -> int:
+        """The counts of earlier minutes are final, and only invoices need them."""
+        return min(self.final_until, self.counts_floor)
 
     def closed_at(self, entry: Entry) -> int:
         """The first minute that is open for the next entry, or was for an earlier one; `exact_until` at least."""
@@ -215,9 +225,10 @@ class Prefix(Struct):
         return self.refolded, self.in_force.number, *pending, len(suspended), max(suspended, default=0)
 
     def lineage(self, share: Share | None = None, opened: int | None = None) -> Lineage:
-        """Of the open stripe with that share, or of the home. For a planned stripe, give the archive's end."""
-        spread, takes_impressions = self.spread, share is not None or not self.spread.stripes
-        lineage = Lineage(share, spread.opened if opened is None else opened, takes_impressions)
+        """Of the home or a stripe, in the next step. For a later log, say where the earlier ones' impressions end."""
+        spread, era = self.spread, self.spread.archiving
+        takes_impressions = share is not None or opened is not None or not era.stripes
+        lineage = Lineage(share, era.opened if opened is None else opened, takes_impressions)
         others = [*(self.runs if share else ()), *spread.runs] if takes_impressions else []
         inherited = (run for run in others if run.file.first <= lineage.opened and lineage.may_need(run.file))
         return replace(lineage, runs=tuple(inherited))
@@ -281,12 +292,18 @@ class Prefix(Struct):
 
     def needed_lists(self) -> set[str]:
         """The files that some minute is counted under, or is about to be."""
-        epochs = [epoch for _, epoch in between(self.schedule, self.kept)]
+        epochs = [epoch for _, epoch in between(self.schedule, self._lists_from)]
         return set(lists_of([*epochs, *(each.epoch for each in (self.pending, self.replay) if each)]))
+
+    @property
+    def _lists_from(self) -> int:
+        """Lists hold addresses, and only raw records are judged by them. So they don't stay for the counts."""
+        return self.kept if self.own_counts_floor is None else self.final_until
 
     def dropped_lists(self) -> dict[str, FileRef]:
         """Lists that the schedule names, and the files lack. Releases before 0.4.0 let such epochs take effect."""
-        named = lists_of(epoch for _, epoch in self.schedule)
+        schedule = self.schedule if self.own_counts_floor is None else between(self.schedule, self._lists_from)
+        named = lists_of(epoch for _, epoch in schedule)
         return {name: file_of(each) for name, each in named.items() if name not in self.files}
 
     def fold_schedule(self, start: int = 0) -> Schedule:
@@ -296,7 +313,8 @@ class Prefix(Struct):
 
     def unsealed(self, share: Share | None = None) -> tuple[int, int]:
         """The position after which the next run of the home, or of a stripe, begins, and its first generation."""
-        runs, first = (self.spread.runs_of(share), self.spread.opened) if share else (self.runs, 0)
+        era = self.spread.archiving
+        runs, first = (self.spread.runs_of(share, era), era.opened) if share else (self.runs, 0)
         return (runs[-1].file.last, runs[-1].until) if runs else (first, 0)
 
     def foldable(self, start: int, end: int = END_OF_TIME) -> list[FileRef]:
@@ -359,6 +377,10 @@ class Prefix(Struct):
     def select(self, kind: str, start: int = 0, end: int = END_OF_TIME) -> list[FileRef]:
         return self.table.select(kind, start, end)
 
+    def campaign_blocks(self, start: int, end: int) -> list[FileRef]:
+        """Without the blocks that hold only views, which are by far the largest."""
+        return [block for block in self.select("block", start, end) if not block.has_only_views]
+
     def archives_around(self, start: int, end: int) -> list[FileRef]:
         """The files that a recount of [start, end) needs: the minutes around it decide which records are duplicates."""
         return self.select("archive", *self.settings.dedup_reach(start, end))
@@ -369,14 +391,23 @@ class Prefix(Struct):
         # Unarchived events may have been accepted under a longer retention, or an earlier barrier's floor.
         if self.archived < max(self.configured, spread.passed):
             return self.floor
-        owed = (each.start for each in self.absences() if each.owes_counts)
+        beyond_help = 0 if self.own_counts_floor is None else self.floor
+        owed = (each.start for each in self.absences() if each.owes_counts and not 0 < each.end <= beyond_help)
         aged = (self.archived_time - self.settings.retention_ms) // MINUTE_MS
         barriers = [each.floor for each in (spread.barrier, spread.announced) if each and spread.stripes]
         return min(self.exact_until, max(aged, self.change.floor if self.change else aged), *owed, *barriers)
 
+    def counts_expirable(self, floor: int) -> int:
+        """The highest floor that the counts' own retention allows, beside that one of the raw records."""
+        if not self.change or self.archived < self.configured:
+            return self.counts_floor
+        aged = (self.archived_time - self.change.counts_retention_ms) // MINUTE_MS
+        owed = (each.start for each in self.absences() if each.owes_counts)  # Or invoices would take them for empty.
+        return max(self.counts_floor, min(floor, max(aged, self.change.counts_floor), *owed))
+
     def has_staged(self, replay: Replay, floor: int) -> bool:
         """Whether the minutes that are about to expire could be switched without their raw records."""
-        if not (self.books and replay.rounds) or any(
+        if not (self.counts_outlast and replay.rounds) or any(
             low < floor and replay.start < high for low, high in self.frozen()
         ):
             return False

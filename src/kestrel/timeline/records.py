@@ -6,7 +6,7 @@ A record states what it was computed from. The timeline ignores one whose basis 
 from typing import Annotated
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption
@@ -171,6 +171,8 @@ class Restatement(Struct, frozen=True, array_like=True, forbid_unknown_fields=Tr
     """Where each of `campaigns` changed. Replays before release 0.4.0 have none."""
     rough: bool = False
     """Those ranges may also hold minutes that did not change."""
+    types: Annotated[dict[str, dict[str, dict[str, tuple[int, ...]]]], levels.NEW] = {}
+    """By advertiser, campaign and `type/part`: the measures before, and then after. The campaign "" is the total."""
 
 
 class Switch(_Record, frozen=True):
@@ -275,6 +277,8 @@ class Expire(_Record, frozen=True):
     """Whether it may pass the start of an unfinished replay, which then begins at the floor."""
     spares: bool = False
     """That replay keeps the minutes for which it has all counts, so that invoices still get its credit."""
+    counts_floor: Annotated[int | UnsetType, levels.NEW] = UNSET
+    """Only where counts have a retention of their own. Then either floor may stay where it is."""
 
 
 class Book(_Record, frozen=True):
@@ -342,6 +346,15 @@ class Planned(_Record, frozen=True):
 
 
 @levels.new
+class Reclaimed(_Record, frozen=True):
+    """Lost records may have opened these stripes. They are to be opened again, so that their events are archived."""
+
+    stripes: tuple[int, ...]
+    plan: int
+    """A position from before the loss, which stands for their `Planned` record."""
+
+
+@levels.new
 class Unplanned(_Record, frozen=True):
     """The present logs stay after all."""
 
@@ -356,14 +369,14 @@ class Drained(_Record, frozen=True):
 
 @levels.new
 class Opened(_Record, frozen=True):
-    """All impressions are archived, and the planned logs take over."""
+    """The planned logs take over. The others retire once their impressions are archived."""
 
     plan: int
 
 
 @levels.new
 class Gathered(_Record, frozen=True):
-    """The next stretch of every stripe. Its entry has a position for each of their events, and then one for itself."""
+    """The next stretch of each of `Spread.seats`. Its entry has a position for each event, and then one for itself."""
 
     basis: tuple[int, ...]
     """`Timeline.counting_basis` when they were counted."""
@@ -394,6 +407,8 @@ class Recounted(_Record, frozen=True):
     tally: Tally
     until: int
     counts: bytes
+    hashed: int = 0
+    """A minute of very many rows takes several records. This is the tally's next `hashed`."""
 
 
 @levels.new
@@ -423,7 +438,7 @@ class Released(_Record, frozen=True):
     through_time: int = 0
 
 
-_ResizeRecord = Planned | Unplanned | Drained | Opened
+_ResizeRecord = Planned | Reclaimed | Unplanned | Drained | Opened
 _StripeRecord = Gathered | Announced | Passed | Recounted | SealedStripes | Adopted | Released
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | ExemptLogged | AcceptUnjudged

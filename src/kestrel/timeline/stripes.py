@@ -1,5 +1,8 @@
 """What a partition knows of its stripes, and a stripe of its partition, its *home*. See `docs/stripes.md`."""
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from kestrel.counting.epoch import Exemption
@@ -12,6 +15,7 @@ MOST_STRIPES = 64
 """For each home."""
 ENDED_STRIPES = 1024
 """A home answers the receipts of this many. Older receipts are told to send their events again."""
+_NO_END = 2**63 - 1
 
 
 def stripe_number(home: int, serial: int) -> int:
@@ -56,6 +60,15 @@ class Stretch(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     lost: tuple[tuple[int, int], ...] = ()
     """What the stretch adds to the stripe's `Timeline.lost`."""
     broken: bool = False
+    late_hours: tuple[int, ...] = ()
+    """The late events lie in these. Empty if they could lie anywhere."""
+
+
+def late_hours_of(stretches: Sequence[Stretch]) -> tuple[int, ...] | None:
+    """For a `Round`. A broken stripe may have closed other windows than its home."""
+    if any(each.events and (each.broken or (each.late and not each.late_hours)) for each in stretches):
+        return None
+    return tuple(sorted({hour for each in stretches for hour in each.late_hours}))
 
 
 class Round(Struct, frozen=True, array_like=True, gc=False):
@@ -67,7 +80,12 @@ class Round(Struct, frozen=True, array_like=True, gc=False):
     """What it adds to the largest part of a step."""
     late: int
     stretches: tuple[tuple[int, int], ...]
-    """For each stripe, where the stretch ends and how many events it has."""
+    """For each stripe that was open, where the stretch ends and how many events it has."""
+    late_hours: tuple[int, ...] | None = None
+    """Its late events lie in these. None if they could lie anywhere."""
+
+    def may_be_late_in(self, start: int, end: int) -> bool:
+        return self.late_hours is None or any(start // 60 <= hour < -(-end // 60) for hour in self.late_hours)
 
     @property
     def events(self) -> int:
@@ -87,10 +105,10 @@ class Stripe(Struct, array_like=True):
     broken: bool = False
     """It, or its home, has lost committed records. It takes no more events, and is replaced."""
 
-    def lost_with_its_log(self) -> tuple[tuple[int, int], ...]:
-        """What must still be added to `lost` if its log has been deleted: all that is gathered and not archived."""
-        is_noted = any(before > self.gathered for _, before in self.lost)
-        return () if is_noted or self.archived == self.gathered else ((self.archived, self.gathered + 1),)
+    def lost_by_dropping(self, through: int) -> tuple[tuple[int, int], ...]:
+        """What must still be added to `lost` if its log is gone up to there, on the word of records that are lost."""
+        is_noted = any(after <= self.archived and through < before for after, before in self.lost)
+        return () if is_noted or through <= self.archived else ((self.archived, through + 1),)
 
 
 class Resize(Struct):
@@ -100,6 +118,33 @@ class Resize(Struct):
     """The present logs take no more impressions."""
 
 
+class Era(Struct, frozen=True, array_like=True):
+    """The positions (opened, until] of a home, at which the same logs took its impressions."""
+
+    stripes: list[Stripe]
+    """The i-th of n takes the share (i, n). With none, the home takes all."""
+    opened: int
+    until: int = _NO_END
+
+    def keeper_of(self, share: Share | None) -> int | None:
+        """The stripe that works on the files of that share, or None if the home does."""
+        if share is None or not self.stripes:
+            return None
+        return self.stripes[share[0] * len(self.stripes) // share[1]].number
+
+
+class Seat(NamedTuple):
+    """A stripe's place in its partition."""
+
+    stripe: Stripe
+    share: Share
+    era: Era
+
+    @property
+    def is_retiring(self) -> bool:
+        return self.era.until != _NO_END
+
+
 class Tally(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """How complete the sum of the stripes' counts is, which every replica of the home keeps for the open windows."""
 
@@ -107,6 +152,8 @@ class Tally(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """It began again from nothing at this position."""
     owed_from: int = END_OF_TIME
     """From this minute on, it still lacks the events before `since`."""
+    hashed: int = 0
+    """In that minute, it has the rows whose names have a lower hash than this."""
 
     @property
     def is_whole(self) -> bool:
@@ -139,7 +186,9 @@ class Spread(Struct, omit_defaults=True):
     """The highest that has been used."""
     ended: list[Stripe] = []
     opened: int = 0
-    """Where the archive ended at the last resize."""
+    """Earlier logs' impressions end by this position."""
+    retiring: list[Era] = []
+    """The earlier eras that are not yet wholly archived, oldest first. Their logs take no more impressions."""
     barrier: Barrier = Barrier()
     """The last one that every stripe has been gathered to."""
     passed: int = 0
@@ -167,25 +216,47 @@ class Spread(Struct, omit_defaults=True):
         return self.resize is not None and self.resize.draining
 
     @property
+    def has_stopped(self) -> bool:
+        """Whether a resize has stopped the open logs, and all their impressions have positions."""
+        return self.is_draining and not (self.announced or (self.stripes and self.barrier.accepting))
+
+    @property
     def has_reached_barrier(self) -> bool:
         return self.announced is not None and all(each.barrier == self.announced.position for each in self.stripes)
 
-    def share_of(self, number: int) -> Share | None:
-        """Of a stripe that is open or planned."""
-        for numbers in [each.number for each in self.stripes], self.resize.stripes if self.resize else ():
-            if number in numbers:
-                return numbers.index(number), len(numbers)
+    @property
+    def present(self) -> Era:
+        return Era(self.stripes, self.opened)
+
+    @property
+    def archiving(self) -> Era:
+        """The era of the next step. No step crosses the end of one."""
+        return self.retiring[0] if self.retiring else self.present
+
+    def seats(self) -> list[Seat]:
+        """Of the stripes that take part in rounds: the retiring ones, and then the open ones."""
+        return [
+            Seat(stripe, (index, len(era.stripes)), era)
+            for era in (*self.retiring, self.present)
+            for index, stripe in enumerate(era.stripes)
+        ]
+
+    def seat_of(self, number: int) -> Seat | None:
+        for era in *self.retiring, self.present:
+            for index, stripe in enumerate(era.stripes):
+                if stripe.number == number:
+                    return Seat(stripe, (index, len(era.stripes)), era)
         return None
 
-    def keeper_of(self, share: Share | None) -> int | None:
-        """The stripe that works on the files of that share, or None if the home does."""
-        if share is None or not self.stripes:
-            return None
-        return self.stripes[share[0] * len(self.stripes) // share[1]].number
+    def rounds_of(self, era: Era) -> list[Round]:
+        return [each for each in self.rounds if era.opened < each.position <= era.until]
 
-    def runs_of(self, share: Share) -> list[RunRef]:
-        """An open stripe's own."""
-        return [run for run in self.runs if run.file.share == share and run.file.first > self.opened]
+    def keeper_of(self, share: Share | None) -> int | None:
+        return self.present.keeper_of(share)
+
+    def runs_of(self, share: Share, era: Era) -> list[RunRef]:
+        """A stripe's own."""
+        return [run for run in self.runs if run.file.share == share and run.file.first > era.opened]
 
     def outline(self) -> "Spread":
         """What serving needs of it."""

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from operator import attrgetter
 from typing import Any, NoReturn, TypeVar, cast
 
 import msgspec
 
+from kestrel.counting.shares import Share, overlap
 from kestrel.settings import DAY_MINUTES
 from kestrel.timeline.files import FileRef
 
@@ -15,8 +18,8 @@ T = TypeVar("T")
 
 FILES_AT_ONCE = 1024
 """Looking at that many takes a node's loop a millisecond or two."""
-_MAP_32 = b"\xdf"
 _encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(list[FileRef]).decode
 
 
 class Day:
@@ -100,13 +103,14 @@ class FileTable(dict[str, FileRef]):
                 room -= len(day.files)
         return True
 
-    def encode_some(self) -> bool:
-        """Returns whether `encoded` has little left to do."""
-        return self.summarise_some(_entries)
-
-    def encoded(self) -> list[bytes]:
-        """The pieces of a MessagePack map. Only the days that have changed are encoded again."""
-        return [_MAP_32, len(self).to_bytes(4, "big"), *(day.summary(_entries) for day in self.days())]
+    def add_day(self, packed: bytes) -> None:
+        """Takes what `pack` has made of a day that this table lacks."""
+        files = _decode(zlib.decompress(packed))
+        day = self._day_of(files[0])
+        day.files, day.end = {file.name: file for file in files}, max(file.end for file in files)
+        day.summaries = {pack: packed, _on_disks: _on_disks(files)}
+        self._size += sum(file.size for file in files)
+        dict.update(self, day.files)
 
     def ending_by(self, minute: int) -> list[FileRef]:
         early = (day for days in self._days.values() for number, day in days.items() if number * DAY_MINUTES <= minute)
@@ -122,6 +126,15 @@ class FileTable(dict[str, FileRef]):
         found.sort(key=attrgetter("version"))
         return found
 
+    def search(self, kind: str, overlaps: Callable[[int, int], bool], share: Share | None) -> list[FileRef]:
+        """`select`, for scattered minutes and the ids of one share. It looks at no file of another day or share."""
+        near = (
+            day for number, day in sorted(self._days.get(kind, {}).items()) if overlaps(number * DAY_MINUTES, day.end)
+        )
+        alike = (files for day in near for own, files in day.summary(_by_share).items() if overlap(own, share))
+        found = [file for files in alike for file in files if overlaps(file.start, file.end)]
+        return sorted(found, key=attrgetter("version"))
+
     def size(self) -> int:
         return self._size
 
@@ -133,8 +146,20 @@ class FileTable(dict[str, FileRef]):
         return days.get(number) or days.setdefault(number, Day())
 
 
-def _entries(files: Iterable[FileRef]) -> bytes:
+def pack(files: Iterable[FileRef]) -> bytes:
+    return zlib.compress(_encode(list(files)), 1)
+
+
+def map_entries(files: Iterable[FileRef]) -> bytes:
+    """The part of a MessagePack map that has them by name."""
     return b"".join([_encode(each) for file in files for each in (file.name, file)])
+
+
+def _by_share(files: Iterable[FileRef]) -> dict[Share | None, list[FileRef]]:
+    found = defaultdict(list)
+    for file in files:
+        found[file.share].append(file)
+    return found
 
 
 def _on_disks(files: Iterable[FileRef]) -> list[FileRef]:

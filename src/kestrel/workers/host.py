@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
     from kestrel.storage.store import FileStore
     from kestrel.storage.wal import Wal
+    from kestrel.timeline.files import FileRef
     from kestrel.workers.pacer import Pacer
 
 T = TypeVar("T")
@@ -24,6 +25,8 @@ T = TypeVar("T")
 
 class LocalFiles(FileSource, Protocol):
     store: FileStore
+
+    async def read_range(self, ref: FileRef, offset: int, size: int) -> bytes: ...
 
 
 class Host(Protocol):

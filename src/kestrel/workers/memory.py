@@ -6,7 +6,8 @@ import ctypes
 import pyarrow as pa
 
 KEPT_BYTES = 512 * 1024 * 1024
-BUFFER_BYTES = 16 * 1024 * 1024
+BUFFER_BYTES = 32 * 1024 * 1024
+"""A node maps a larger buffer by itself. glibc allows no higher threshold."""
 RELEASE_EVERY_S = 30.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
@@ -22,8 +23,8 @@ def keep_freed_memory() -> None:
 def keep_freed_buffers() -> None:
     """For a node, which would otherwise hand each turn's buffers back to the kernel, and fault them in again."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, BUFFER_BYTES // 2)
-        mallopt(_M_TRIM_THRESHOLD, 2 * BUFFER_BYTES)
+        mallopt(_M_MMAP_THRESHOLD, BUFFER_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, KEPT_BYTES // 2)
 
 
 def release_freed_memory() -> None:

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
 from typing import Any, Literal, TypeVar, cast, get_args
 
+from kestrel import python
 from kestrel.counting.threads import CannotFork
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.partition.screen import may_screen
@@ -25,17 +26,20 @@ from kestrel.workers.liveness import signs_of_life
 from kestrel.workers.meter import Meter
 from kestrel.workers.pacer import Pace
 from kestrel.workers.priority import can_return_from_idle, on_spare_cores
+from kestrel.workers.ranges import answer_ranges
 from kestrel.workers.worker import STOP_SIGNAL, idle, stoppable
 
 T = TypeVar("T")
 Lane = Literal[
     "read",
     "stream",
+    "series",
     "scan",
     "log",
     "rules",
     "step",
     "recount",
+    "ids",
     "lists",
     "compact",
     "audit",
@@ -54,13 +58,13 @@ READS_AT_ONCE = 32
 READ_TURNS, READ_TURNS_EACH = 16, 2
 STOP_EVERY_S = 0.05
 IDLE_EXIT_S = 180.0
-BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "lists", "compact", "audit"), 10.0
+BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "ids", "lists", "compact", "audit"), 10.0
 """Their jobs come in bursts, leave much memory behind, and cache nothing that the next burst needs."""
 PREPARE_EVERY_S = 5.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
 """A process that has a job, and neither computes nor reads nor writes for this long, is replaced."""
-STALLED_S: dict[Lane, float] = {"read": 0.2, "stream": 0.2, "scan": 2.0}
+STALLED_S: dict[Lane, float] = {"read": 0.2, "stream": 0.2, "series": 2.0, "scan": 2.0}
 """After so long, its readers may turn to other replicas. It is left alive, as it may only be waiting for the bucket."""
 
 _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -132,7 +136,7 @@ class _Worker:
         self.process: _Process | None = None
         self.prepared = float("-inf")
         self._queued = 0
-        self.sends_ahead = lane in ("read", "stream")
+        self.sends_ahead = lane in ("read", "stream", "series")
         self.clients = FairQueue(READ_TURNS, READ_TURNS_EACH) if self.sends_ahead else FairQueue(1, 1)
         self.groups: defaultdict[str, FairQueue] = defaultdict(lambda: FairQueue(1, 1))
         self._turns = asyncio.Semaphore(READS_AT_ONCE if self.sends_ahead else 1)
@@ -190,12 +194,14 @@ class _Worker:
             ours, theirs = socket.socketpair()
             with theirs, contextlib.ExitStack() as on_failure:
                 on_failure.enter_context(ours)
-                with open(memory_file("meter"), "rb", 0) as memory:
+                ranges, their_ranges = map(on_failure.enter_context, socket.socketpair())
+                with their_ranges, open(memory_file("meter"), "rb", 0) as memory:
                     meter = Meter(memory.fileno())
-                    child = await self._fork([theirs.fileno(), memory.fileno()])
+                    child = await self._fork([theirs.fileno(), memory.fileno(), their_ranges.fileno()])
                 on_failure.callback(child.end)
                 line = await asyncio.open_connection(sock=ours, limit=1 << 22)
                 on_failure.pop_all()
+            self.node.spawn(answer_ranges(ranges, self.node.files.read_range))
             self.process = _Process(self.node, self.lane, child, line, meter)
             return self.process
 
@@ -279,6 +285,12 @@ class Workers:
         now = time.monotonic()
         return any([self._lanes[lane].silent_s(now) > longest_s for lane, longest_s in STALLED_S.items()])  # noqa: C419
 
+    def cpu_s(self, lane: Lane) -> float:
+        """What the lane's present process has used, or 0."""
+        with contextlib.suppress(OSError):
+            return python.cpu_s(process.child.pid) if (process := self._lanes[lane].running) else 0.0
+        return 0.0
+
     def prepare(self, lane: Lane) -> None:
         """Starts the lane's process ahead of need, and keeps it for as long as this is called now and then."""
         worker, now = self._lanes[lane], time.monotonic()
@@ -287,6 +299,14 @@ class Workers:
         elif now > worker.prepared + PREPARE_EVERY_S:
             worker.prepared = now
             self.node.spawn(self._wake(worker))
+
+    def _probe_if_one_is_silent(self) -> None:
+        """One cause often hangs them all. Work that needs several lanes would otherwise wait for each in turn."""
+        now = time.monotonic()
+        if any([worker.silent_s(now) > HUNG_S / 20 for worker in self._lanes.values()]):  # noqa: C419
+            for worker in self._lanes.values():
+                if (process := worker.running) and not process.busy:
+                    self.node.spawn(self._wake(worker))
 
     async def _wake(self, worker: _Worker) -> None:
         with contextlib.suppress(KestrelError):
@@ -313,4 +333,5 @@ class Workers:
                     self.prepare("rules")
                 for worker in self._lanes.values():
                     worker.review(time.monotonic())
+                self._probe_if_one_is_silent()
                 await asyncio.sleep(REVIEW_S)

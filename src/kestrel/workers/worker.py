@@ -34,17 +34,20 @@ from kestrel.workers.forking import end_with_parent, serve_forks
 from kestrel.workers.memory import keep_freed_memory, release_freed_memory
 from kestrel.workers.meter import publish_traffic
 from kestrel.workers.priority import become_idle
+from kestrel.workers.ranges import RangeLine
 
 NICENESS = {
     "read": 0,
     "stream": 0,
     "rules": 0,
+    "series": 2,
     "scan": 2,
     "step": 5,
     "spend": 5,
     "books": 8,
     "recount": 8,
     "lists": 10,
+    "ids": 5,
     "log": 10,
     "compact": 12,
     "audit": 15,
@@ -161,20 +164,21 @@ def main(root: str, requests: str) -> None:
     for module in PRELOADED:
         importlib.import_module(module)
     gc.freeze()  # A collection would write to every object, and so copy the pages that the workers share.
-    lane, (line, meter) = serve_forks(int(requests))
+    lane, (line, meter, ranges) = serve_forks(int(requests))
     with open(line, "rb") as jobs, open(line, "wb", closefd=False) as replies:
         # The first job comes once the node has adopted this process. One that the pacer stops can't see its node die.
         jobs.peek()
         end_with_parent()
         _take_lane(lane)
         publish_traffic(meter)
-        _serve(lane, root, jobs, replies)
+        _serve(lane, root, jobs, replies, RangeLine(ranges))
 
 
-def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes]) -> None:
+def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes], ranges: RangeLine) -> None:
     store = ColdStore(root) if lane in IDLE_LANES else JobStore(root)
     if lane == "step":
         store.ranges = RangeCache(STEP_CACHE_BYTES, waits=False)
+    store.ranges.from_holders = ranges.read
     read_lists_with(partial(read_list, store))
     while job := wire.read(jobs):
         succeeded, value = _run(store, job)

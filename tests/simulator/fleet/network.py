@@ -4,6 +4,7 @@ import asyncio
 from typing import NamedTuple
 
 from kestrel.errors import KestrelError, Unconfirmed, Unreachable
+from kestrel.net.connection import Counters
 from tests.simulator.loop import OWNER
 
 
@@ -18,6 +19,7 @@ class Session(NamedTuple):
 
 class Network:
     refusals = other_releases = ()
+    counters = Counters()
 
     def __init__(self, name, *_):
         self.name, self._process = name, OWNER.get()

@@ -8,6 +8,7 @@ import pickle
 
 from kestrel.cluster.view import ClusterView
 from kestrel.node.node import Node
+from kestrel.node.report import work_of
 from kestrel.storage.store import with_files
 from tests.simulator import disk
 from tests.simulator.fleet import etcd
@@ -35,6 +36,11 @@ class Process:
         task = self.world.loop.create_task(work, context=self.context.copy())
         task.add_done_callback(ended)
         return task
+
+    def loop_s(self):
+        """The CPU time that its loop would have used."""
+        work = map(work_of, self.node.partitions.values())
+        return self.world.loop_s_per_byte * sum(each.role * each.total_bytes for each in work)
 
     def crash(self):
         """An arbitrary part of the log that was not yet synced reaches the disk."""
@@ -112,7 +118,7 @@ class Workers:
         self._node, self._process = node, OWNER.get()
 
     async def run(self, lane, function, *arguments):
-        files, random, packed = self._node.files, self._process.world.random, pickle.dumps(arguments)
+        files, random, packed = self._node.files, self._process.world.random, pickle.dumps(arguments, 5)
 
         async def attempt():
             await asyncio.sleep(random.expovariate(100))
@@ -123,6 +129,9 @@ class Workers:
         return await with_files(files, attempt)
 
     read = run
+
+    def cpu_s(self, lane):
+        return 0.0
 
     def notify(self, lane, function, *arguments):
         function(self._node.files.store, *arguments)

@@ -6,10 +6,12 @@ import itertools
 import logging
 import random
 import tempfile
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from kestrel.control.effort import Usage
 from kestrel.partition.partition import Partition
 from kestrel.storage.copies import Copies
 from kestrel.troubles import DutyState, Troubles
@@ -75,6 +77,8 @@ def _machine():
         "shutil.disk_usage": lambda path: SimpleNamespace(free=DISK_BYTES, total=DISK_BYTES),
         "kestrel.cluster.membership.is_listening": no,
         "kestrel.control.agent.psutil": SimpleNamespace(Process=lambda: process, Error=OSError),
+        "kestrel.control.effort.FreeCores.share": lambda self, now: 1.0,
+        "kestrel.control.effort.Usage.measure": lambda *_: Usage(time.monotonic(), OWNER.get().loop_s(), 0, 0),
         "kestrel.control.pulse.ChildrenTime": lambda: SimpleNamespace(since_last=float),
         "kestrel.control.speed.Speedometer.sample": lambda self: None,
         "kestrel.gateway.service.serve": never,

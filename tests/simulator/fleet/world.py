@@ -46,7 +46,7 @@ class World:
         self.cut_off, self.lost_zones, self.deleted = set(), set(), set()
         self.delays_s = Counter()
         """What each machine's own link adds to a round trip."""
-        self.wishes, self.spread_above = {}, 0
+        self.wishes, self.spread_above, self.loop_s_per_byte = {}, None, 0.0
         self.timelines = {}
         """By log, that of the replica which has applied the most."""
 

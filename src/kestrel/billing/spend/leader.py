@@ -195,8 +195,8 @@ def snapshot_of(
 ) -> Snapshot:
     """With the books that have changed since the position."""
     # From a UTC midnight, or the oldest block would be cut anew, and read again by the minute, in every minute.
-    start, end = max(timeline.floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
-    shown = visible(timeline.select("block", start, end), timeline.schedule, start, end) if start < end else []
+    start, end = max(timeline.counts_floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
+    shown = visible(timeline.campaign_blocks(start, end), timeline.schedule, start, end) if start < end else []
     volumes = timeline.select("books")
     absent = {volume for volume in volumes if not timeline.holds([volume.name])}
     rated = _rated(timeline, 0) if absent else ()
@@ -205,7 +205,7 @@ def snapshot_of(
     return Snapshot(
         follows=follows,
         minute=now,
-        unreadable=[(0, timeline.floor), *timeline.uncounted(), *timeline.incomplete],
+        unreadable=[(0, timeline.counts_floor), *timeline.uncounted(), *timeline.incomplete],
         books=[View(name, 0, dict(timeline.books[name].entries), []) for name in changed],
         volumes=[volume for volume in volumes if volume not in absent],
         unpriced=unpriced,

@@ -199,6 +199,7 @@ class Sheet:
         if advertiser is not None:
             wanted &= np.arange(len(wanted)) == campaigns.advertisers.get(advertiser)
         chosen = wanted.take(campaigns.owner) & (totals.is_listed if after is None else self._changed > after)
+        chosen &= campaigns.pair < 0  # The other numbers hold a campaign's further measures, under its name.
         rows = campaigns.by_owner[chosen.take(campaigns.by_owner)]
         owners = campaigns.owner.take(rows)
         members = _join(

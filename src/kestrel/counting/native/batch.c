@@ -13,7 +13,7 @@ static const int ORDER[TEXT_FIELDS] = {ADVERTISER, CAMPAIGN, USER, IP, PUBLISHER
 #define SELDOM_REPEATED (1 << ID | 1 << USER | 1 << IP)
 #define SLOT_BITS 11
 #define USUAL_BYTES 32
-#define AHEAD 12
+#define BLOCK 128
 #define LONGEST_VARINT 10
 
 static inline uint8_t *put_varint(uint8_t *out, uint64_t number) {
@@ -38,49 +38,58 @@ static ALWAYS_INLINE uint8_t *put_value(uint8_t *out, Slice value, const uint8_t
     out = put_varint(out, 2 * value.size);
     /* Copying a fixed size takes no call. */
     if (value.size - 1 < USUAL_BYTES && readable - value.at >= USUAL_BYTES) memcpy(out, value.at, USUAL_BYTES);
-    else memcpy(out, value.at, value.size);
+    else if (value.size) memcpy(out, value.at, value.size);
     return out + value.size;
 }
 
+/* A value on its way into a batch. */
+typedef struct {
+    Key key;
+    const uint8_t *at;
+    /* Its slot, and once it is there, its number among the column's values. */
+    uint32_t size, number;
+} Value;
+
 /* Adds the texts' lengths to `weight`. A slot keeps only its latest value, so no input can make this slow. */
-static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *weight) {
-    /* Only the small table of slots is cleared. Each names one of `seen`, counting from 1. */
-    struct { Key key; const uint8_t *at; uint32_t size, number; } seen[1 << SLOT_BITS];
-    uint16_t slots[1 << SLOT_BITS], used = 0;
-    unsigned bits = Py_MIN(SLOT_BITS, 65 - __builtin_clzll(text.records | 1));
-    if (repeats) memset(slots, 0, sizeof *slots << bits);
-    size_t total = 0;
-    uint8_t *out = body->at + body->size, *end = body->at + body->capacity;
+static ALWAYS_INLINE bool pack_column(Buffer *body, const Text text, bool repeats, size_t *weight) {
+    /* Only the small table of slots is cleared. Each names one of `seen`, of which the first equals nothing. */
+    Value seen[1 + (1 << SLOT_BITS)], block[BLOCK];
+    uint16_t slots[1 << SLOT_BITS];
+    unsigned bits = Py_MIN(SLOT_BITS, 65 - __builtin_clzll(text.records | 1)), used = 0, values = 0;
+    if (repeats) memset(slots, 0, sizeof *slots << bits), seen[0] = (Value){{-1, -1}};
     const uint8_t *readable = text.data.at + text.data.size;
-    for (uint32_t i = 0, values = 0; i < text.records; i++) {
-        if (text.codes && i + 2 * AHEAD < text.records) {
-            /* One partition's values lie far apart. Waiting for each took two thirds of the time. */
-            prefetch_at(text.bounds, text.codes[i + 2 * AHEAD] * text.stride * sizeof *text.bounds);
-            Slice later = text_at(&text, i + AHEAD);
-            prefetch_at(later.at, 0), prefetch_at(later.at, later.size + 15);
+    for (size_t first = 0; first < text.records; first += BLOCK) {
+        /* One partition's values lie far apart. Their misses overlap only in loops that have no branch to mispredict. */
+        size_t count = Py_MIN(BLOCK, text.records - first), bytes = 0;
+        for (size_t i = 0; i < count; i++) {
+            Slice value = text_at(&text, first + i);
+            block[i].at = value.at, bytes += block[i].size = (uint32_t)value.size;
+            prefetch_at(value.at, 0), prefetch_at(value.at, value.size + 15);
         }
-        Slice value = text_at(&text, i);
-        total += value.size;
-        if ((size_t)(end - out) < value.size + LONGEST_VARINT + USUAL_BYTES) {
-            body->size = (size_t)(out - body->at);
-            if (!(out = buffer_reserve(body, value.size + LONGEST_VARINT + USUAL_BYTES))) return false;
-            end = body->at + body->capacity;
+        for (Value *each = block; repeats && bytes && each < block + count; each++) {
+            Slice value = {each->size ? each->at : text.data.at, each->size};
+            Key key = value.size < 16 ? key_for(value, readable) : (Key){XXH3_64bits(value.at, value.size), INT64_MAX};
+            each->key = key, each->number = (uint32_t)place_of(key, bits);
         }
-        if (repeats && value.size) {
-            Key key = key_for(value, readable);
-            uint16_t *place = slots + place_of(key, bits);
-            if (!*place) seen[used].key = (Key){-1, -1}, seen[used].size = 0, *place = ++used;
-            __auto_type slot = seen + *place - 1;
-            /* A long text's key is a hash, and the log must hold exactly what was sent. */
-            if (keys_equal(slot->key, key) && (value.size < 16 || slices_equal(value, (Slice){slot->at, slot->size}))) {
-                out = put_varint(out, FIRST_REPEAT + 2 * (uint64_t)slot->number);
-                continue;
+        uint8_t *out = buffer_reserve(body, bytes + count * LONGEST_VARINT + USUAL_BYTES);
+        if (!out) return false;
+        for (Value *each = block; each < block + count; each++) {
+            Slice value = {each->at, each->size};
+            if (repeats && value.size) {
+                unsigned known = slots[each->number];
+                /* A long text's key is a hash, and the log must hold exactly what was sent. */
+                if (keys_equal(seen[known].key, each->key) &&
+                    (value.size < 16 || slices_equal(value, (Slice){seen[known].at, seen[known].size}))) {
+                    out = put_varint(out, FIRST_REPEAT + 2 * (uint64_t)seen[known].number);
+                    continue;
+                }
+                used += !known, known += used & -!known;
+                slots[each->number] = (uint16_t)known, seen[known] = *each, seen[known].number = values;
             }
-            slot->key = key, slot->at = value.at, slot->size = (uint32_t)value.size, slot->number = values;
+            out = put_value(out, value, readable), values++;
         }
-        out = put_value(out, value, readable), values++;
+        body->size = (size_t)(out - body->at), *weight += bytes;
     }
-    body->size = (size_t)(out - body->at), *weight += total;
     return true;
 }
 
@@ -107,7 +116,9 @@ bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const 
         for (size_t i = 0; record && i < count; i++) ((uint32_t *)codes.at)[i] = (uint32_t)text_code(&text, record[i]);
         if (record) text.codes = (const uint32_t *)codes.at, text.records = count;
         size_t start = body->size;
-        if (!pack_column(body, text, !(SELDOM_REPEATED >> field & 1), &packed->weight)) return false;
+        size_t *weight = &packed->weight;
+        if (!(SELDOM_REPEATED >> field & 1 ? pack_column(body, text, false, weight) : pack_column(body, text, true, weight)))
+            return false;
         if (field == ID) packed->plain = body->size - start > count * (1 + UUID_BYTES) ? start : body->size;
     }
     return true;

@@ -2,6 +2,8 @@
 
 #include "row.h"
 
+#define ROOM_AHEAD 2048
+
 static __attribute__((format(printf, 2, 3))) bool refuse(Body *body, const char *format, ...) {
     va_list arguments;
     va_start(arguments, format);
@@ -31,6 +33,8 @@ static bool record(Body *body, Outcome outcome, size_t offset) {
         return note_rejection(body, index, intake->decoder.reason);
     }
     const uint8_t *row = intake->rows.at + offset;
+    /* A turn's rows outgrow the cache, so the room for the next ones is fetched ahead. */
+    for (size_t at = offset; at < intake->rows.size; at += 64) prefetch_at(intake->rows.at, at + ROOM_AHEAD);
     Slice advertiser = {row + ROW_HEADER + row_length(row, ID), row_length(row, ADVERTISER)};
     Placement placement = {(uint32_t)intake->events + index, (uint32_t)(intake->rows.size - offset),
                            (uint32_t)(XXH3_64bits(advertiser.at, advertiser.size) % (uint64_t)intake->partitions)};

@@ -14,6 +14,51 @@
 #define DIGITS 15
 #define MISSING (-1)
 
+static inline const uint8_t *end_of(const Text *text) { return text->data.at + text->data.size; }
+
+/* Whether one vector holds the text, and can be loaded. */
+static inline bool is_short(Slice text, const uint8_t *end) { return text.size <= VECTOR && end - text.at >= VECTOR; }
+
+static inline uint8_t *copy_short(Slice text, uint8_t *out) { return (uint8_t *)memcpy(out, text.at, VECTOR) + text.size; }
+
+/* Reads a short number without sign or exponent. It must be known to be valid. */
+static inline bool plain_number(Json *json, JsonValue *value) {
+    if (json->readable - json->at < VECTOR || !is_digit(*json->at)) return false;
+    Bytes bytes = load_bytes(json->at);
+    uint32_t points = byte_lanes(bytes == '.'), others = byte_lanes((bytes < '0') | (bytes > '9')) & ~points;
+    size_t size = (size_t)__builtin_ctz(others | 1 << VECTOR);
+    if (size == VECTOR || (json->at[size] | ' ') == 'e') return false;
+    *value = (JsonValue){{json->at, size}, points & ((1u << size) - 1) ? JSON_DECIMAL : JSON_INTEGER};
+    return json->at += size;
+}
+
+/* What came before a value in the last object, such as `,"price":`. Most objects have the same in that place. */
+typedef struct {
+    Bytes text;
+    uint32_t size;
+    /* A bit for each wanted name that it is. */
+    uint64_t fields;
+} Lead;
+
+static inline bool take_lead(Json *json, const Lead *lead) {
+    if (!lead->size || json->readable - json->at < VECTOR || json->end - json->at < lead->size) return false;
+    return !(byte_lanes(load_bytes(json->at) != lead->text) & ((1u << lead->size) - 1)) && (json->at += lead->size);
+}
+
+/* `scratch` has room for the object. */
+static bool read_lead(Json *json, Lead *lead, const Key *names, size_t count, uint8_t *scratch) {
+    const uint8_t *start = json->at;
+    JsonValue name;
+    if (!(json_take(json, ',') || json_take(json, '{')) || !json_name(json, &name)) return false;
+    Slice text = name.escaped ? (Slice){scratch, (size_t)(json_unescape(&name, scratch) - scratch)} : name.text;
+    Key key = key_for(text, name.escaped ? text.at + text.size : json->readable);
+    *lead = (Lead){0};
+    for (size_t field = 0; field < count; field++) lead->fields |= (uint64_t)keys_equal(key, names[field]) << field;
+    if (is_short((Slice){start, (size_t)(json->at - start)}, json->readable))
+        lead->text = load_bytes(start), lead->size = (uint32_t)(json->at - start);
+    return true;
+}
+
 PyObject *read_members(PyObject *module, PyObject *args) {
     PyObject *source, *wanted;
     Py_ssize_t keys;
@@ -21,38 +66,61 @@ PyObject *read_members(PyObject *module, PyObject *args) {
     SCOPED_VIEWS(views);
     Text extra = view_text(&views, source), listed = view_text(&views, wanted);
     size_t count = listed.records;
-    if (!views.failed && count > MOST_MEMBERS) return PyErr_Format(PyExc_ValueError, "there are too many names");
+    if (!views.failed && (count > MOST_MEMBERS || (size_t)keys > count)) return PyErr_Format(PyExc_ValueError, "there are too many names");
     SCOPED_OBJECT *bounds = views.failed ? NULL : new_bytes((extra.records * count + 1) * sizeof(uint32_t));
     if (!bounds) return NULL;
 
-    Slice names[MOST_MEMBERS];
-    for (size_t field = 0; field < count; field++) names[field] = text_at(&listed, field);
+    Key names[MOST_MEMBERS];
+    for (size_t field = 0; field < count; field++) names[field] = key_for(text_at(&listed, field), end_of(&listed));
     SCOPED_BUFFER data = {0};
+    Lead leads[32] = {0};
     uint32_t *bound = bytes_of(bounds);
     *bound++ = 0;
     for (size_t i = 0; i < extra.records; i++) {
         Slice object = text_at(&extra, i);
-        uint8_t *out = buffer_reserve(&data, (count + 1) * object.size);
+        uint8_t *out = buffer_reserve(&data, (count + 1) * object.size + VECTOR);
         if (!out) return NULL;
-        JsonValue found[MOST_MEMBERS], name, value;
-        for (size_t field = 0; field < count; field++) found[field].kind = JSON_NULL;
+        if (i + 8 < extra.records) __builtin_prefetch(text_at(&extra, i + 8).at);
+        Slice found[MOST_MEMBERS];
+        uint64_t present = 0, escaped = 0;
         /* The decoder has checked the object, so no string or number runs past its end. */
-        Json json = {object.at, object.at + object.size, extra.data.at + extra.data.size};
-        for (bool more = json_take(&json, '{'); more; more = json_take(&json, ',')) {
-            if (!json_name(&json, &name) || !json_value(&json, &value, NESTING)) break;
-            Slice text = name.escaped ? (Slice){out, (size_t)(json_unescape(&name, out) - out)} : name.text;
-            for (size_t field = 0; field < count; field++)
-                if (slices_equal(text, names[field])) found[field] = value;
+        Json json = {object.at, object.at + object.size, end_of(&extra)};
+        for (size_t member = 0; json.end - json.at > 1; member++) {
+            Lead *lead = &leads[member % Py_ARRAY_LENGTH(leads)];
+            JsonValue value;
+            if (!take_lead(&json, lead) && !read_lead(&json, lead, names, count, out)) break;
+            if (!plain_number(&json, &value) && !json_value(&json, &value, NESTING)) break;
+            for (uint64_t rest = lead->fields; rest; rest &= rest - 1)
+                found[__builtin_ctzll(rest)].at = value.text.at, found[__builtin_ctzll(rest)].size = value.text.size;
+            bool is_key = value.kind == JSON_STRING || value.kind == JSON_INTEGER;
+            uint64_t usable = is_key ? lead->fields : value.kind == JSON_DECIMAL ? lead->fields >> keys << keys : 0;
+            present = (present & ~lead->fields) | usable;
+            escaped = (escaped & ~lead->fields) | (value.kind == JSON_STRING && value.escaped ? usable : 0);
         }
         for (size_t field = 0; field < count; field++) {
-            JsonKind kind = found[field].kind;
-            if (kind == JSON_STRING || kind == JSON_INTEGER || (kind == JSON_DECIMAL && field >= (size_t)keys))
-                out = json_unescape(&found[field], out);
+            Slice text = present >> field & 1 ? (Slice){found[field].at, found[field].size} : (Slice){object.at, 0};
+            if (escaped >> field & 1) out = json_unescape_text(text, out);
+            else if (text.size && is_short(text, json.readable)) out = copy_short(text, out);
+            else out = (uint8_t *)memcpy(out, text.at, text.size) + text.size;
             *bound++ = (uint32_t)(out - data.at);
         }
         if ((data.size = (size_t)(out - data.at)) > INT32_MAX) return PyErr_Format(PyExc_OverflowError, TOO_MUCH);
     }
     return Py_BuildValue("ON", bounds, buffer_to_bytes(&data));
+}
+
+/* `millionths` of digits that need no rounding, and MISSING for any other text. */
+static inline int64_t plain_millionths(Slice text) {
+    static const int64_t SCALES[PLACES + 1] = {1000000, 100000, 10000, 1000, 100, 10, 1};
+    size_t point = text.size;
+    int64_t amount = 0;
+    for (size_t at = 0; at < text.size; at++)
+        if (is_digit(text.at[at]) && at <= DIGITS) amount = 10 * amount + (text.at[at] - '0');
+        else if (text.at[at] == '.' && point == text.size && at + 1 < text.size) point = at;
+        else return MISSING;
+    size_t places = text.size - Py_MIN(point + 1, text.size);
+    bool is_plain = point && point <= DIGITS - PLACES && places <= PLACES && (point == 1 || *text.at != '0');
+    return is_plain ? amount * SCALES[places] : MISSING;
 }
 
 /* A JSON number from 0 to below 10^9, in millionths, rounded half to even. */
@@ -88,14 +156,36 @@ static int64_t millionths(Slice text) {
 }
 
 PyObject *read_amounts(PyObject *module, PyObject *args) {
-    PyObject *source, *output;
-    if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
+    PyObject *source, *selected, *output;
+    if (!PyArg_ParseTuple(args, "OOO", &source, &selected, &output)) return NULL;
     SCOPED_VIEWS(views);
     Text text = view_text(&views, source);
+    const uint8_t *where = view_array(&views, selected, text.records);
     int64_t *amounts = view_output(&views, output, text.records * sizeof *amounts);
     if (views.failed) return NULL;
-    for (size_t i = 0; i < text.records; i++) amounts[i] = millionths(text_at(&text, i));
+    for (size_t i = 0; i < text.records; i++)
+        if ((amounts[i] = where[i] ? plain_millionths(text_at(&text, i)) : 0) < 0) amounts[i] = millionths(text_at(&text, i));
     Py_RETURN_NONE;
+}
+
+PyObject *typed_measures(PyObject *module, PyObject *args) {
+    PyObject *selected, *passed, *values, *output;
+    unsigned char bits;
+    if (!PyArg_ParseTuple(args, "OOObO", &selected, &passed, &values, &bits, &output)) return NULL;
+    if (bits >= 32) return PyErr_Format(PyExc_ValueError, "a limb must have under 32 bits");
+    SCOPED_VIEWS(views);
+    Slice where = view_bytes(&views, selected);
+    const uint8_t *valid = view_array(&views, passed, where.size);
+    const int64_t *amounts = view_array(&views, values, where.size * sizeof *amounts);
+    int64_t(*rows)[4] = view_output(&views, output, where.size * sizeof *rows), limb = (1ll << bits) - 1, all = 0;
+    if (views.failed) return NULL;
+    for (size_t i = 0; i < where.size; i++) {
+        int64_t amount = Py_MAX(amounts[i], 0);
+        rows[i][0] = valid[i] != 0, rows[i][1] = (where.at[i] != 0) & !valid[i];
+        rows[i][2] = amount & limb, rows[i][3] = amount >> bits & limb;
+        all |= amounts[i];
+    }
+    return PyBool_FromLong(all >> 2 * bits != 0);
 }
 
 PyObject *view_keys(PyObject *module, PyObject *args) {
@@ -121,7 +211,9 @@ PyObject *view_keys(PyObject *module, PyObject *args) {
         for (size_t field = 0; field < count; field++) {
             Slice key = text_at(&columns[field], i);
             *out++ = field ? ',' : '[';
-            out = key.size && key.size <= KEY_BYTES ? json_quote(key, out) : (uint8_t *)memcpy(out, "null", 4) + 4;
+            if (key.size && is_short(key, end_of(&columns[field])) && !(json_special_lanes(key.at) & ((1u << key.size) - 1)))
+                *out = '"', out = copy_short(key, out + 1), *out++ = '"';
+            else out = key.size && key.size <= KEY_BYTES ? json_quote(key, out) : (uint8_t *)memcpy(out, "null", 4) + 4;
         }
         *out++ = ']';
         if ((keys.size = (size_t)(out - keys.at)) > INT32_MAX) return PyErr_Format(PyExc_OverflowError, TOO_MUCH);

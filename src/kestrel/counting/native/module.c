@@ -10,6 +10,7 @@ static PyMethodDef functions[] = {
     METHOD("split", text_split, METH_VARARGS),
     METHOD("read_members", read_members, METH_VARARGS),
     METHOD("read_amounts", read_amounts, METH_VARARGS),
+    METHOD("typed_measures", typed_measures, METH_VARARGS),
     METHOD("view_keys", view_keys, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),
     METHOD("mark_ids", mark_ids, METH_VARARGS),

@@ -6,7 +6,11 @@
 #include "views.h"
 
 /* Between drains a router keeps no more memory than this. */
-#define KEPT_BYTES (8 << 20)
+#define KEPT_BYTES (32 << 20)
+#define UNLOCKED_BYTES (4 << 20)
+/* Unknown fields go beside their batch if they have this many bytes for each event, and this many in all. */
+#define APART_EACH 128
+#define APART_BYTES 4096
 
 typedef struct {
     PyObject_HEAD
@@ -67,29 +71,71 @@ typedef struct {
     uint32_t offset, ordinal, size, partition;
 } Located;
 
+static inline int64_t minute_unless_click(int64_t time, uint8_t type) { return type == CLICK ? -1 : time / MINUTE_MS; }
+
+/* The minute whose events, without clicks, have two thirds of the column's `size` bytes. Otherwise -1. */
+static int64_t main_minute(const Text *text, const int64_t *time, const uint8_t *type, size_t size) {
+    int64_t leader = -1;
+    size_t lead = 0, own = 0;
+    for (size_t i = 0; i < text->records; i++) { /* Boyer and Moore's majority vote */
+        if (!lead) leader = minute_unless_click(time[i], type[i]);
+        lead += minute_unless_click(time[i], type[i]) == leader ? 1 : -1;
+    }
+    for (size_t i = 0; i < text->records; i++) own += minute_unless_click(time[i], type[i]) == leader ? text_at(text, i).size : 0;
+    return 3 * own >= 2 * size ? leader : -1;
+}
+
+/* Moves values out of a column, and has `frame` take them while they are in the cache. If most will share a row group
+ * of the archive, it moves only those, so that the archive can keep the frame as it is. `codes` says which stay. */
+static PyObject *set_apart(Text *text, uint32_t *codes, const int64_t *time, const uint8_t *type, size_t size, PyObject *frame) {
+    SCOPED_OBJECT *lengths = new_bytes(text->records * sizeof(uint16_t)), *texts = new_bytes(size + text->records * sizeof(uint32_t));
+    if (!lengths || !texts) return NULL;
+    int64_t minute = main_minute(text, time, type, size);
+    uint8_t *out = bytes_of(texts);
+    for (uint32_t i = 0; i < text->records; i++) {
+        Slice value = text_at(text, i), later = text_at(text, Py_MIN(i + 2, text->records - 1));
+        for (size_t line = 0; line < Py_MIN(later.size, 2048); line += 64) prefetch_at(later.at, line);
+        uint32_t moved = minute < 0 || minute == minute_unless_click(time[i], type[i]) ? (uint32_t)value.size : 0;
+        ((uint16_t *)bytes_of(lengths))[i] = (uint16_t)moved, codes[i] = moved ? UINT32_MAX : i;
+        if (!moved) continue;
+        memcpy(out, &moved, sizeof moved), memcpy(out + sizeof moved, value.at, moved);
+        out += sizeof moved + moved;
+    }
+    text->codes = codes;
+    SCOPED_OBJECT *whole = PyMemoryView_FromObject(texts);
+    SCOPED_OBJECT *used = whole ? PySequence_GetSlice(whole, 0, out - (uint8_t *)bytes_of(texts)) : NULL;
+    return used ? PyObject_CallFunctionObjArgs(frame, lengths, used, NULL) : NULL;
+}
+
 /* Packs these rows, which are of one partition, and describes the batch as `_native.pyi` says. */
-static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t count, bool unlocked) {
+static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t count, bool unlocked, PyObject *frame) {
     SCOPED_OBJECT *ordinals = new_bytes(count * sizeof(uint32_t));
     SCOPED_BUFFER scratch = {0};
     SCOPED_PACKED packed = {0};
-    if (!ordinals || !buffer_reserve(&scratch, count * (sizeof(int64_t) + (TEXT_FIELDS + 1) * sizeof(uint32_t) + 1))) return NULL;
+    if (!ordinals || !buffer_reserve(&scratch, count * (sizeof(int64_t) + (TEXT_FIELDS + 2) * sizeof(uint32_t) + 1))) return NULL;
     int64_t *time = (int64_t *)scratch.at;
     uint32_t *bounds = (uint32_t *)(time + count), *bound = bounds, *ordinal = bytes_of(ordinals);
-    uint8_t *type = (uint8_t *)(bounds + count * (TEXT_FIELDS + 1));
-    PyThreadState *thread = unlocked ? PyEval_SaveThread() : NULL;
+    uint32_t *codes = bounds + count * (TEXT_FIELDS + 1);
+    uint8_t *type = (uint8_t *)(codes + count);
+    size_t extra = 0;
     for (size_t i = 0; i < count; i++) {
-        for (int line = 0; line < 4 && i + 8 < count; line++) prefetch_at(rows->at, located[i + 8].offset + 64 * line);
+        for (int line = 0; line < 4 && i + 16 < count; line++) prefetch_at(rows->at, located[i + 16].offset + 64 * line);
         const uint8_t *row = rows->at + located[i].offset;
         time[i] = row_time(row), type[i] = row[0] & ROW_TYPE, ordinal[i] = located[i].ordinal;
-        bound = row_bounds(row, located[i].offset, bound);
+        bound = row_bounds(row, located[i].offset, bound), extra += row_length(row, EXTRA);
     }
     Text texts[TEXT_FIELDS];
     for (int field = 0; field < TEXT_FIELDS; field++)
         texts[field] = (Text){{rows->at, rows->size}, bounds + field, NULL, TEXT_FIELDS + 1, count, count};
+    bool apart = frame != Py_None && extra >= Py_MAX(APART_BYTES, APART_EACH * count);
+    SCOPED_OBJECT *extras = apart ? set_apart(&texts[EXTRA], codes, time, type, extra, frame) : new_bytes(0);
+    if (!extras) return NULL;
+    PyThreadState *thread = unlocked ? PyEval_SaveThread() : NULL;
     bool done = pack_records(&packed, texts, time, type, NULL, count);
     relock(thread);
-    return !done ? NULL : Py_BuildValue("INnnnLLOy#", located->partition, buffer_to_bytes(&packed.body), packed.plain,
-                                        packed.weight, count, packed.earliest, packed.latest, ordinals, type, count);
+    return !done ? NULL : Py_BuildValue("INnnnLLOy#O", located->partition, buffer_to_bytes(&packed.body), packed.plain,
+                                        packed.weight + apart * extra, count, packed.earliest, packed.latest, ordinals,
+                                        type, count, extras);
 }
 
 /* As `share_indexes` in `routing.py`. */
@@ -111,11 +157,11 @@ static void assign_logs(Intake *intake, const uint32_t *firsts) {
 
 static PyObject *router_pack(Router *self, PyObject *args) {
     Intake *intake = &self->intake;
-    PyObject *first_bytes, *layout;
+    PyObject *first_bytes, *layout, *frame;
     size_t max_bytes, count = intake->placements.size / sizeof(Placement);
     SCOPED_BUFFER sorted = {0}, counts = {0};
     SCOPED_OBJECT *batches = PyList_New(0);
-    if (!batches || !PyArg_ParseTuple(args, "nO!O", &max_bytes, &PyDict_Type, &first_bytes, &layout)) return NULL;
+    if (!batches || !PyArg_ParseTuple(args, "nO!OO", &max_bytes, &PyDict_Type, &first_bytes, &layout, &frame)) return NULL;
     SCOPED_VIEWS(views);
     const uint32_t *firsts = layout == Py_None ? NULL : view_array(&views, layout, (intake->partitions + 1) * sizeof(uint32_t));
     if (views.failed || !check_idle(self->busy)) return NULL;
@@ -141,7 +187,7 @@ static PyObject *router_pack(Router *self, PyObject *args) {
         size_t size = located[first].size, limit = own ? PyLong_AsUnsignedLongMask(own) : max_bytes;
         for (end = first + 1; end < count && located[end].partition == located[first].partition; end++)
             if ((size += located[end].size) > limit) break;
-        SCOPED_OBJECT *batch = pack_rows(&intake->rows, located + first, end - first, intake->rows.size > KEPT_BYTES / 2);
+        SCOPED_OBJECT *batch = pack_rows(&intake->rows, located + first, end - first, intake->rows.size > UNLOCKED_BYTES, frame);
         if (!batch || PyList_Append(batches, batch) < 0) Py_CLEAR(batches);
     }
     self->busy = false;

@@ -49,7 +49,7 @@ static bool make_room_in_list(Sheet *sheet, Window *window) {
 static Cell *new_cell(Sheet *sheet, Window *window, Key key, Slice campaign) {
     Name name;
     if (!make_room_in_list(sheet, window) || !keep_name(sheet, campaign, &name)) return NULL;
-    Cell *cell = map_add(&sheet->cells, key, sizeof *cell);
+    Cell *cell = map_add(&sheet->cells, key, cell_bytes(sheet));
     if (!cell) return NULL;
     cell->campaign = name;
     cell->window = (uint32_t)(window - sheet_window(sheet, 1)) + 1;
@@ -66,8 +66,7 @@ static Cell *overflow_cell(const Sheet *sheet, const Window *window) {
 static Key nameless_key(const Window *window) { return key_join(window->key, key_of(SLICE(""))); }
 
 /* The cell for a name that has none of its own yet. */
-static Cell *add_cell(const Tally *self, Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
-    Key advertiser_key = key_of(advertiser);
+static Cell *add_cell(const Tally *self, Sheet *sheet, Key advertiser_key, Key key, Slice advertiser, Slice campaign) {
     Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
     if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
     if ((self->most_cells || self->wide) && overflow_cell(sheet, window)) return overflow_cell(sheet, window);
@@ -89,9 +88,30 @@ static bool add_counts(const Tally *self, Sheet *sheet, Cell *cell, const uint64
     return true;
 }
 
+/* Gives every cell a second row. Usually there is no cell yet. */
+static bool lengthen_cells(Sheet *sheet) {
+    Map longer = {0};
+    for (uint32_t number = 1; number <= sheet->cells.count; number++) {
+        Cell *cell = map_add(&longer, sheet_cell(sheet, number)->key, sizeof(LongCell));
+        if (!cell) return map_free(&longer), false;
+        *cell = *sheet_cell(sheet, number);
+    }
+    map_free(&sheet->cells);
+    sheet->cells = longer;
+    return sheet->has_seconds = true;
+}
+
+static inline bool add_second(Cell *cell, const uint64_t *amounts) {
+    LongCell *own = (LongCell *)cell;
+    uint64_t valid = own->valid + amounts[0], invalid = own->invalid + amounts[1];
+    uint64_t low = (uint64_t)own->low + amounts[2], middle = (uint64_t)own->middle + amounts[3];
+    own->valid = (uint32_t)valid, own->invalid = (uint32_t)invalid, own->low = low, own->middle = middle;
+    return !((valid | invalid) >> 32 | (low | middle) >> 48) || PyErr_Format(PyExc_OverflowError, TOO_MANY_EVENTS);
+}
+
 /* Moves all of a window's counts to its nameless cell. */
 static bool collapse(const Tally *self, Sheet *sheet, Window *window) {
-    Cell *rest = map_find(&sheet->cells, nameless_key(window), sizeof *rest);
+    Cell *rest = sheet_find(sheet, nameless_key(window));
     if (!rest && !(rest = new_cell(sheet, window, nameless_key(window), SLICE("")))) return false;
     uint32_t *list = sheet_list(sheet, window);
     for (uint32_t i = 0; i < window->cells; i++) {
@@ -100,9 +120,10 @@ static bool collapse(const Tally *self, Sheet *sheet, Window *window) {
         uint64_t counts[COUNTS];
         for (size_t kind = 0; kind < COUNTS; kind++) counts[kind] = sheet_count(sheet, cell, kind);
         if (!add_counts(self, sheet, rest, counts)) return false;
+        if (sheet_second(sheet, cell, counts) && !add_second(rest, counts)) return false;
         cell->window = 0, sheet->dropped++;
     }
-    list[0] = (uint32_t)(rest - sheet_cell(sheet, 1)) + 1, window->cells = 1;
+    list[0] = cell_number(sheet, rest), window->cells = 1;
     return true;
 }
 
@@ -113,16 +134,28 @@ typedef struct {
     const uint8_t *kinds, *where;
     /* What each record adds, if not 1. Without `kinds`, it has an amount for each of the counts. */
     const int64_t *amounts;
+    /* What each record adds to its cell's second row, if anything. */
+    const uint64_t *seconds;
 } Batch;
 
 /* A record on its way to its cell. */
 typedef struct {
     size_t record;
     Sheet *sheet;
-    Key key;
+    Key window, key;
     /* What to fetch next: its slot, and then its cell. */
     const void *wanted;
+    uint32_t number;
 } Item;
+
+/* The first entry whose slot has the key's hash, or 0. It reads no entry. */
+static inline uint32_t likely_number(const Map *map, Key key) {
+    if (!map->count) return 0;
+    MapIndex index = map_index(map, key);
+    uint32_t at = map_home(index, map_hash(key));
+    while (index.slots[at].number && index.slots[at].hash != map_hash(key)) at = map_next(index, at);
+    return index.slots[at].number;
+}
 
 /* A prefetch waits for its page walk, and only in a tight loop do the walks overlap. */
 static void prefetch_cells(Item *items, Item *end) {
@@ -130,11 +163,18 @@ static void prefetch_cells(Item *items, Item *end) {
         item->wanted = item->sheet->cells.count ? map_first_slot(&item->sheet->cells, item->key) : NULL;
     for (Item *item = items; item < end; item++) __builtin_prefetch(item->wanted);
     for (Item *item = items; item < end; item++) {
-        const MapSlot *slot = item->wanted;
-        item->wanted = slot && slot->number ? sheet_cell(item->sheet, slot->number) : NULL;
+        item->number = likely_number(&item->sheet->cells, item->key);
+        item->wanted = item->number ? sheet_cell(item->sheet, item->number) : NULL;
     }
-    for (Item *item = items; item < end; item++)
-        prefetch_at(item->wanted, 0), prefetch_at(item->wanted, sizeof(Cell) - 1);
+    for (Item *item = items; item < end; item++) prefetch_at(item->wanted, 0), prefetch_at(item->wanted, sizeof(Cell) - 1);
+}
+
+/* In a view many records make a new cell, which needs its window. GCC drops a call that only prefetches. */
+static ALWAYS_INLINE void prefetch_windows(const Item *items, const Item *end) {
+    const Item *fresh[BLOCK], **last = fresh;
+    for (const Item *item = items; item < end; item++) *last = item, last += !item->number;
+    for (const Item **each = fresh; each < last; each++) map_prefetch_slot(&(*each)->sheet->windows, (*each)->window);
+    for (const Item **each = fresh; each < last; each++) map_prefetch_entry(&(*each)->sheet->windows, (*each)->window, sizeof(Window));
 }
 
 /* Counts the records from `start` to `end`, at most BLOCK of them. */
@@ -144,18 +184,21 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
         last->record = i;
         last += batch->where[i] != 0;
     }
-    for (Item *item = items; item < last; item++) item->key = hasher_key(&batch->advertiser_keys, item->record);
+    for (Item *item = items; item < last; item++) item->window = hasher_key(&batch->advertiser_keys, item->record);
     for (Item *item = items; item < last; item++) {
-        item->key = key_join(item->key, hasher_key(&batch->campaign_keys, item->record));
+        item->key = key_join(item->window, hasher_key(&batch->campaign_keys, item->record));
         if (!(item->sheet = minutes_state(&self->minutes, batch->minute[item->record], sizeof(Sheet)))) return false;
+        if (batch->seconds && !item->sheet->has_seconds && !lengthen_cells(item->sheet)) return false;
     }
     prefetch_cells(items, last);
+    if (self->most_cells) prefetch_windows(items, last);
     for (Item *item = items; item < last; item++) {
         size_t i = item->record;
-        Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
+        Cell *cell = item->number ? sheet_cell(item->sheet, item->number) : NULL;
+        if (!cell || !keys_equal(cell->key, item->key)) cell = sheet_find(item->sheet, item->key);
         if (!cell || !cell->window)
-            cell = add_cell(self, item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
-        if (!cell) return false;
+            cell = add_cell(self, item->sheet, item->window, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
+        if (!cell || (batch->seconds && !add_second(cell, batch->seconds + i * COUNTS))) return false;
         if (batch->kinds) {
             uint32_t *count = &cell->counts[batch->kinds[i] % COUNTS];
             if (__builtin_add_overflow(*count, batch->amounts ? batch->amounts[i] : 1, count))
@@ -169,20 +212,25 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
 }
 
 static PyObject *tally_add(Tally *self, PyObject *args) {
-    PyObject *advertisers, *campaigns, *minute, *kinds, *where, *amounts = NULL;
-    if (!PyArg_ParseTuple(args, "OOOOO|O", &advertisers, &campaigns, &minute, &kinds, &where, &amounts)) return NULL;
+    PyObject *advertisers, *campaigns, *minute, *kinds, *where, *amounts = Py_None, *seconds = Py_None;
+    if (!PyArg_ParseTuple(args, "OOOOO|OO", &advertisers, &campaigns, &minute, &kinds, &where, &amounts, &seconds))
+        return NULL;
     SCOPED_VIEWS(views);
     Batch batch = {.advertisers = view_text(&views, advertisers), .campaigns = view_text(&views, campaigns)};
     size_t records = batch.advertisers.records;
     batch.minute = view_array(&views, minute, records * sizeof(int64_t));
-    batch.kinds = amounts && kinds == Py_None ? NULL : view_array(&views, kinds, records);
+    batch.kinds = amounts != Py_None && kinds == Py_None ? NULL : view_array(&views, kinds, records);
     batch.where = view_array(&views, where, records);
-    batch.amounts = amounts ? view_array(&views, amounts, records * (batch.kinds ? 1 : COUNTS) * sizeof(int64_t)) : NULL;
+    if (amounts != Py_None) batch.amounts = view_array(&views, amounts, records * (batch.kinds ? 1 : COUNTS) * sizeof(int64_t));
+    batch.seconds = seconds == Py_None ? NULL : view_array(&views, seconds, records * sizeof(uint64_t[COUNTS]));
     if (views.failed) return NULL;
     if (batch.campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
 
     litter_free_some(&self->litter);
-    SCOPED_HASHER advertiser_keys = hasher_new(&batch.advertisers), campaign_keys = hasher_new(&batch.campaigns);
+    size_t uses = 0;
+    for (size_t i = 0; i < records; i++) uses += batch.where[i] != 0;
+    if (!uses) Py_RETURN_NONE;
+    SCOPED_HASHER advertiser_keys = hasher_for(&batch.advertisers, uses), campaign_keys = hasher_for(&batch.campaigns, uses);
     batch.advertiser_keys = advertiser_keys;
     batch.campaign_keys = campaign_keys;
     for (size_t start = 0; start < records; start += BLOCK)

@@ -20,6 +20,13 @@ typedef struct {
     uint32_t window;
 } Cell;
 
+/* A cell and its second row fill one cache line. A row of zeros is none. */
+typedef struct __attribute__((packed, aligned(4))) {
+    Cell cell;
+    uint32_t valid, invalid;
+    uint64_t low : 48, middle : 48;
+} LongCell;
+
 /* One advertiser's minute. */
 typedef struct {
     Key key;
@@ -37,6 +44,8 @@ typedef struct {
 typedef struct {
     Map cells, windows, carries;
     Buffer names, lists;
+    /* Whether its cells are LongCells. */
+    bool has_seconds;
     /* The keys of the windows that have overflowed, and how many cells were given up for that. */
     Buffer overflowed;
     size_t dropped;
@@ -58,8 +67,16 @@ typedef struct {
     int wide;
 } Tally;
 
+static inline size_t cell_bytes(const Sheet *sheet) { return sheet->has_seconds ? sizeof(LongCell) : sizeof(Cell); }
+
 static inline Cell *sheet_cell(const Sheet *sheet, uint32_t number) {
-    return map_entry(&sheet->cells, number, sizeof(Cell));
+    return map_entry(&sheet->cells, number, cell_bytes(sheet));
+}
+
+static inline Cell *sheet_find(const Sheet *sheet, Key key) { return map_find(&sheet->cells, key, cell_bytes(sheet)); }
+
+static inline uint32_t cell_number(const Sheet *sheet, const Cell *cell) {
+    return (uint32_t)((size_t)((const uint8_t *)cell - sheet->cells.entries.at) / cell_bytes(sheet)) + 1;
 }
 
 static inline Window *sheet_window(const Sheet *sheet, uint32_t number) {
@@ -77,6 +94,13 @@ static inline Slice sheet_name(const Sheet *sheet, Name name) {
 static inline uint64_t sheet_count(const Sheet *sheet, const Cell *cell, size_t kind) {
     const Carry *carry = map_find(&sheet->carries, cell->key, sizeof *carry);
     return cell->counts[kind] | (carry ? (uint64_t)carry->high[kind] << 32 : 0);
+}
+
+/* Returns whether the cell has a second row. */
+static inline bool sheet_second(const Sheet *sheet, const Cell *cell, uint64_t row[COUNTS]) {
+    static const LongCell none;
+    const LongCell *own = sheet->has_seconds ? (const LongCell *)cell : &none;
+    return (row[0] = own->valid) | (row[1] = own->invalid) | (row[2] = own->low) | (row[3] = own->middle);
 }
 
 /* Reading, in tally_read.c and tally_export.c. */

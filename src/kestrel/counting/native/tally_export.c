@@ -40,13 +40,14 @@ static PyObject *finish(const Dictionary *dictionary) {
 PyObject *tally_export(Tally *self, PyObject *args) {
     long long start, end;
     if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
-    size_t rows = 0, row = 0;
+    size_t rows = 0, row = 0, columns = COUNTS;
     FOR_MINUTES(index, &self->minutes, start, end) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
         rows += sheet->cells.count - sheet->dropped;
+        if (sheet->has_seconds) columns = 2 * COUNTS;
     }
     SCOPED_DICTIONARY advertisers = {0}, campaigns = {0};
-    SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t)), *counts = new_bytes(COUNTS * rows * sizeof(int64_t));
+    SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t)), *counts = new_bytes(columns * rows * sizeof(int64_t));
     if (!minutes || !counts || !add_bound(&advertisers) || !add_bound(&campaigns)) return NULL;
 
     FOR_MINUTES(index, &self->minutes, start, end) {
@@ -60,8 +61,11 @@ PyObject *tally_export(Tally *self, PyObject *args) {
             if (!add_row(&advertisers, window->key, sheet_name(sheet, window->advertiser))) return NULL;
             if (!add_row(&campaigns, key_of(campaign), campaign)) return NULL;
             ((int32_t *)bytes_of(minutes))[row] = (int32_t)item.minute;
-            for (size_t kind = 0; kind < COUNTS; kind++)
-                ((int64_t *)bytes_of(counts))[kind * rows + row] = (int64_t)sheet_count(sheet, cell, kind);
+            uint64_t second[COUNTS];
+            sheet_second(sheet, cell, second);
+            for (size_t kind = 0; kind < columns; kind++)
+                ((uint64_t *)bytes_of(counts))[kind * rows + row] =
+                    kind < COUNTS ? sheet_count(sheet, cell, kind) : second[kind - COUNTS];
             row++;
         }
     }

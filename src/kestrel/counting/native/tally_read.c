@@ -23,9 +23,9 @@ static int bytes_or_none(PyObject *value, void *out) {
 static Cells cells_of(const Sheet *sheet, PyObject *advertiser, PyObject *campaign, uint32_t *only) {
     if (campaign != Py_None) {
         Key key = key_join(key_of(slice_of(advertiser)), key_of(slice_of(campaign)));
-        const Cell *cell = map_find(&sheet->cells, key, sizeof *cell);
+        const Cell *cell = sheet_find(sheet, key);
         if (cell && !cell->window) cell = NULL;
-        if (cell) *only = (uint32_t)(cell - sheet_cell(sheet, 1)) + 1;
+        if (cell) *only = cell_number(sheet, cell);
         return (Cells){only, cell != NULL};
     }
     const Window *window = map_find(&sheet->windows, key_of(slice_of(advertiser)), sizeof *window);
@@ -61,23 +61,26 @@ PyObject *tally_size(Tally *self, PyObject *args) {
 PyObject *tally_cells(Tally *self, PyObject *args) {
     PyObject *advertiser, *campaign;
     long long start, end;
-    int named;
+    int named, second = false;
     uint32_t only;
-    if (!PyArg_ParseTuple(args, "SLLO&p", &advertiser, &start, &end, bytes_or_none, &campaign, &named)) return NULL;
+    if (!PyArg_ParseTuple(args, "SLLO&p|p", &advertiser, &start, &end, bytes_or_none, &campaign, &named, &second))
+        return NULL;
+    bool wide = self->wide || second;
     SCOPED_OBJECT *result = PyList_New(0);
     if (!result) return NULL;
     FOR_MINUTES(index, &self->minutes, start, end) {
         Minute item = minutes_at(&self->minutes, index);
         Cells cells = cells_of(item.state, advertiser, campaign, &only);
-        if (!cells.count) continue;
+        if (!cells.count || (second && !((Sheet *)item.state)->has_seconds)) continue;
         SCOPED_BUFFER names = {0};
-        SCOPED_OBJECT *counts = new_bytes(cells.count * COUNTS * (self->wide ? sizeof(uint64_t) : sizeof(uint32_t)));
+        SCOPED_OBJECT *counts = new_bytes(cells.count * COUNTS * (wide ? sizeof(uint64_t) : sizeof(uint32_t)));
         if (!counts) return NULL;
         for (size_t i = 0; i < cells.count; i++) {
             const Cell *cell = named ? cell_at(item.state, cells, i) : sheet_cell(item.state, cells.numbers[i]);
-            if (!self->wide) memcpy((uint32_t *)bytes_of(counts) + i * COUNTS, cell->counts, sizeof cell->counts);
-            for (size_t kind = 0; self->wide && kind < COUNTS; kind++)
-                ((uint64_t *)bytes_of(counts))[i * COUNTS + kind] = sheet_count(item.state, cell, kind);
+            if (!wide) memcpy((uint32_t *)bytes_of(counts) + i * COUNTS, cell->counts, sizeof cell->counts);
+            uint64_t *row = (uint64_t *)bytes_of(counts) + i * COUNTS * wide;
+            if (second) sheet_second(item.state, cell, row);
+            for (size_t kind = 0; self->wide && kind < COUNTS; kind++) row[kind] = sheet_count(item.state, cell, kind);
             Slice name = sheet_name(item.state, cell->campaign);
             if (named && !(buffer_append(&names, name.at, name.size) && buffer_append(&names, "\xfe", 1))) return NULL;
         }
@@ -114,18 +117,21 @@ static const Sheet *sheet_of(const Tally *tally, int64_t minute) {
 }
 
 /* Writes a campaign's member `types`, if it has any, as `figures.tallies_of` would give it. */
-static uint8_t *write_types(uint8_t *out, const Types *types, Key key) {
+static uint8_t *write_types(uint8_t *out, const Types *types, const Sheet *sheet, const Cell *basic) {
     const uint8_t *start = out;
+    Key key = basic->key;
     for (__auto_type type = types->each; type < types->each + types->count; type++) {
-        const Cell *cell = map_find(&type->sheet->cells, key, sizeof *cell);
-        if (!cell) continue;
+        uint64_t row[COUNTS];
+        const Cell *cell = type->sheet == sheet ? NULL : sheet_find(type->sheet, key);
+        for (size_t kind = 0; cell && kind < COUNTS; kind++) row[kind] = sheet_count(type->sheet, cell, kind);
+        if (!cell && !(type->sheet == sheet && sheet_second(sheet, basic, row))) continue;
         out = json_quote(type->name, (uint8_t *)stpcpy((char *)out, out == start ? ",\"types\":{" : ","));
-        out = write_count(out, SLICE(":{\"count\":"), sheet_count(type->sheet, cell, 0));
-        out = write_count(out, SLICE(",\"invalid\":"), sheet_count(type->sheet, cell, 1));
+        out = write_count(out, SLICE(":{\"count\":"), row[0]);
+        out = write_count(out, SLICE(",\"invalid\":"), row[1]);
         if (type->is_summed) {
-            const Cell *rare = type->rare ? map_find(&type->rare->cells, key, sizeof *rare) : NULL;
+            const Cell *rare = type->rare ? sheet_find(type->rare, key) : NULL;
             unsigned __int128 sum = rare ? sheet_count(type->rare, rare, 1) : 0;
-            for (size_t limb = 3; limb >= 2; limb--) sum = (sum << LIMB_BITS) + sheet_count(type->sheet, cell, limb);
+            for (size_t limb = 3; limb >= 2; limb--) sum = (sum << LIMB_BITS) + row[limb];
             uint8_t *point = write_count(out, SLICE(",\"sum\":\""), (uint64_t)(sum / MILLION));
             /* The point takes the place of the million's 1, and the zeros after it stay. */
             out = write_count(point, SLICE(""), MILLION + (uint64_t)(sum % MILLION)), *point = '.';
@@ -137,17 +143,18 @@ static uint8_t *write_types(uint8_t *out, const Types *types, Key key) {
     return out;
 }
 
-/* Writes a member of the `campaigns` object, and a comma. */
-static bool write_cell(Buffer *json, const Sheet *sheet, const Cell *cell, const Types *types) {
+/* Writes a member of the `campaigns` object, or one of a view's rows, and a comma. */
+static bool write_cell(Buffer *json, const Sheet *sheet, const Cell *cell, const Types *types, bool is_view) {
     enum { ROOM_FOR_COUNTS = 200 };
     uint8_t *out = buffer_reserve(json, 6 * (size_t)cell->campaign.size + (1 + types->count) * ROOM_FOR_COUNTS);
     if (!out) return false;
-    out = json_quote(sheet_name(sheet, cell->campaign), out);
-    out = write_count(out, SLICE(":{\"impressions\":"), cell->counts[0]);
+    Slice name = sheet_name(sheet, cell->campaign);
+    out = is_view ? (uint8_t *)memcpy(stpcpy((char *)out, "{\"key\":"), name.at, name.size) + name.size : json_quote(name, out);
+    out = write_count(out, is_view ? SLICE(",\"impressions\":") : SLICE(":{\"impressions\":"), cell->counts[0]);
     out = write_count(out, SLICE(",\"clicks\":"), cell->counts[1]);
     out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
     out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
-    if (types->count) out = write_types(out, types, cell->key);
+    if (types->count) out = write_types(out, types, sheet, cell);
     *out++ = '}';
     *out++ = ',';
     json->size = (size_t)(out - json->at);
@@ -181,14 +188,14 @@ PyObject *tally_render(Tally *self, PyObject *args) {
     if (listed && !find_types(listed, minute, &types)) return NULL;
 
     SCOPED_BUFFER json = {0};
-    if (!buffer_reserve(&json, USUAL_BYTES) || !buffer_append(&json, "{", 1)) return NULL;
+    if (!buffer_reserve(&json, USUAL_BYTES) || !buffer_append(&json, self->most_cells ? "[" : "{", 1)) return NULL;
     uint32_t only;
     const Sheet *sheet = sheet_of(self, minute);
     Cells cells = sheet ? cells_of(sheet, advertiser, campaign, &only) : (Cells){0};
     for (size_t i = 0; i < cells.count; i++)
-        if (!write_cell(&json, sheet, cell_at(sheet, cells, i), &types)) return NULL;
+        if (!write_cell(&json, sheet, cell_at(sheet, cells, i), &types, self->most_cells)) return NULL;
     json.size -= json.size > 1; /* The last comma. */
-    return buffer_append(&json, "}", 1) ? buffer_to_bytes(&json) : NULL;
+    return buffer_append(&json, self->most_cells ? "]" : "}", 1) ? buffer_to_bytes(&json) : NULL;
 }
 
 /* `among` is None for everyone. */
@@ -228,19 +235,31 @@ PyObject *tally_changed(Tally *self, PyObject *args) {
     return Py_NewRef(result);
 }
 
+/* A sum of the counts with odd weights, so that it doesn't matter into how many parts a row is split. */
+static uint64_t linear_digest(const Sheet *sheet, const Cell *cell, int64_t minute) {
+    uint64_t weight = XXH3_64bits_withSeed(&cell->key, sizeof(Key), (uint64_t)minute), sum = 0, second[COUNTS];
+    for (size_t kind = 0, kinds = (1 + sheet_second(sheet, cell, second)) * COUNTS; kind < kinds; kind++) {
+        sum += (weight | 1) * (kind < COUNTS ? sheet_count(sheet, cell, kind) : second[kind - COUNTS]);
+        weight = (weight ^ weight >> 29) * 0x9e3779b97f4a7c15ull;
+    }
+    return sum << 1;
+}
+
 PyObject *tally_digest(Tally *self, PyObject *args) {
     long long start, end;
-    if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
+    PyObject *advertiser = NULL;
+    if (!PyArg_ParseTuple(args, "LL|S", &start, &end, &advertiser)) return NULL;
     uint64_t sum = 0;
+    bool is_basic = !self->most_cells && !self->wide;
     FOR_MINUTES(index, &self->minutes, start, end) {
         Minute item = minutes_at(&self->minutes, index);
         const Sheet *sheet = item.state;
-        for (uint32_t number = 1; number <= sheet->cells.count; number++) {
-            const Cell *cell = sheet_cell(sheet, number);
+        Cells cells = advertiser ? cells_of(sheet, advertiser, Py_None, NULL) : (Cells){NULL, sheet->cells.count};
+        for (uint32_t i = 0; i < cells.count; i++) {
+            const Cell *cell = sheet_cell(sheet, advertiser ? cells.numbers[i] : i + 1);
             if (!cell->window) continue;
-            sum += XXH3_64bits_withSeed(cell, offsetof(Cell, campaign), (uint64_t)item.minute);
-            const Carry *carry = map_find(&sheet->carries, cell->key, sizeof *carry);
-            if (carry) sum += XXH3_64bits_withSeed(carry, sizeof *carry, ~(uint64_t)item.minute);
+            if (is_basic) sum += XXH3_64bits_withSeed(cell, offsetof(Cell, campaign), (uint64_t)item.minute);
+            if (!is_basic || sheet_second(sheet, cell, (uint64_t[COUNTS]){0})) sum += linear_digest(sheet, cell, item.minute);
         }
     }
     return PyLong_FromUnsignedLongLong(sum >> 1);

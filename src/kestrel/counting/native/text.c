@@ -99,7 +99,10 @@ PyObject *text_split(PyObject *module, PyObject *args) {
 
 PyObject *hash_keys(PyObject *module, PyObject *args) {
     PyObject *sources, *flags, *output;
-    if (!PyArg_ParseTuple(args, "O!OO", &PyTuple_Type, &sources, &flags, &output)) return NULL;
+    Slice given;
+    if (!PyArg_ParseTuple(args, "O!Oy#O", &PyTuple_Type, &sources, &flags, &given.at, &given.size, &output)) return NULL;
+    Key salt = {0};
+    memcpy(&salt, given.at, Py_MIN(given.size, sizeof salt));
     Py_ssize_t columns = PyTuple_GET_SIZE(sources);
     if (columns < 1 || columns > MAX_KEY_COLUMNS)
         return PyErr_Format(PyExc_TypeError, "a key has 1 to %d columns", MAX_KEY_COLUMNS);
@@ -116,11 +119,14 @@ PyObject *hash_keys(PyObject *module, PyObject *args) {
     if (views.failed) return NULL;
 
     PyThreadState *thread = unlock_if_long(records);
-    for (size_t i = 0; i < records; i++) keys[i] = (Key){flag && flag[i], flag && flag[i]};
-    for (Py_ssize_t column = 0; column < columns; column++) {
-        SCOPED_HASHER hasher = hasher_new(&texts[column]);
-        for (size_t i = 0; i < records; i++) keys[i] = key_join(keys[i], hasher_key(&hasher, i));
+    Hasher hashers[MAX_KEY_COLUMNS];
+    for (Py_ssize_t column = 0; column < columns; column++) hashers[column] = hasher_new(&texts[column]);
+    for (size_t i = 0; i < records; i++) {
+        Key first = hasher_key(hashers, i), key = key_join((Key){flag && flag[i], flag && flag[i]}, first);
+        for (Py_ssize_t column = 1; column < columns; column++) key = key_join(key, hasher_key(&hashers[column], i));
+        keys[i] = (Key){key.low + first.low * salt.low, key.high + first.high * salt.high};
     }
+    for (Py_ssize_t column = 0; column < columns; column++) hasher_free(&hashers[column]);
     relock(thread);
     Py_RETURN_NONE;
 }

@@ -96,10 +96,11 @@ static bool sort_input(Socket *socket, const char *input, ssize_t size, PyObject
 static bool sort_records(Socket *socket, const char *input, ssize_t size, PyObject *senders, PyObject *bodies,
                          PyObject *others) {
     Py_INCREF(socket);
-    PyObject *records = PyBytes_FromStringAndSize(input, size);
+    PyObject *records = PyMemoryView_FromMemory((char *)input, size, PyBUF_READ);
     PyObject *content = records ? PyObject_CallMethodOneArg(socket->tls, decrypt_name, records) : NULL;
-    char *text = NULL;
-    if (!content || PyBytes_AsStringAndSize(content, &text, &size) < 0) size = -1;
+    Py_buffer *view = content && PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
+    const char *text = view ? view->buf : NULL;
+    size = view ? view->len : -1;
     if (size < 0 && PyErr_ExceptionMatches(PyExc_Exception)) PyErr_Clear();
     bool sorted = !PyErr_Occurred() && (!size || sort_input(socket, text, size, senders, bodies, others));
     Py_XDECREF(records), Py_XDECREF(content), Py_DECREF(socket);
@@ -129,8 +130,7 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
             socket->unsettled |= socket->waiting || ready[i].events != EPOLLIN;
             if (socket->waiting) continue;
             ssize_t wanted = socket->reads_only_head ? HEAD_BYTES : READ_BYTES, size = 1;
-            if (has_tls(socket)) wanted = Py_MIN(READ_BYTES, wanted + socket->unwanted_bytes);
-            while (!has_tls(socket) && socket->unwanted_bytes > 0 && size > 0) {
+            while (socket->unwanted_bytes > 0 && size > 0) {
                 size = Py_MIN(socket->unwanted_bytes, READ_BYTES);
                 size = recv(socket->descriptor, input, size, MSG_DONTWAIT | MSG_TRUNC); /* TCP drops it uncopied. */
                 if (size > 0) socket->unwanted_bytes -= size, room -= size / DROPPED_FOR_ONE_READ;
@@ -148,29 +148,41 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
     return PyBool_FromLong(room <= 0);
 }
 
+/* A new reference to what must be sent for this answer, or to None if that is left to Python. */
+static PyObject *output_for(PyObject *exchange, PyObject *answer) {
+    Socket *socket = (Socket *)exchange;
+    if (!PyObject_TypeCheck(socket, &SocketType) || socket->unsettled || !PyBytes_Check(answer)) Py_RETURN_NONE;
+    return has_tls(socket) ? PyObject_CallMethodOneArg(socket->tls, encrypt_name, answer) : Py_NewRef(answer);
+}
+
+static bool has_passed(double uptime) {
+    struct timespec now;
+    return uptime < INFINITY && (clock_gettime(CLOCK_BOOTTIME, &now) || now.tv_sec + 1e-9 * now.tv_nsec > uptime);
+}
+
+/* OpenSSL's code and the kernel's evict each other from the processor's caches, so each takes all sockets in a row. */
 static PyObject *write_answers(PyObject *module, PyObject *args) {
     PyObject *exchanges, *answers;
-    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &exchanges, &PyList_Type, &answers)) return NULL;
-    PyObject *left = PyList_New(0);
-    for (Py_ssize_t i = 0; left && i < PyList_GET_SIZE(exchanges) && i < PyList_GET_SIZE(answers); i++) {
+    double deadline = INFINITY;
+    if (!PyArg_ParseTuple(args, "O!O!|d", &PyList_Type, &exchanges, &PyList_Type, &answers, &deadline)) return NULL;
+    Py_ssize_t count = Py_MIN(PyList_GET_SIZE(exchanges), PyList_GET_SIZE(answers));
+    PyObject *outputs = PyList_New(count), *left = outputs ? PyList_New(0) : NULL;
+    for (Py_ssize_t i = 0; left && i < count; i++) {
+        PyList_SET_ITEM(outputs, i, output_for(PyList_GET_ITEM(exchanges, i), PyList_GET_ITEM(answers, i)));
+        if (!PyList_GET_ITEM(outputs, i)) Py_CLEAR(left);
+    }
+    for (Py_ssize_t i = 0; left && i < count; i++) {
         Socket *socket = (Socket *)PyList_GET_ITEM(exchanges, i);
-        PyObject *answer = PyList_GET_ITEM(answers, i);
-        if (!PyObject_TypeCheck(socket, &SocketType) || socket->unsettled || !PyBytes_Check(answer)) {
+        PyObject *data = PyList_GET_ITEM(outputs, i);
+        if (!PyBytes_Check(data)) {
             if (!append(left, Py_BuildValue("nO", i, Py_None))) Py_CLEAR(left);
             continue;
         }
-        PyObject *data = has_tls(socket) ? PyObject_CallMethodOneArg(socket->tls, encrypt_name, answer) : Py_NewRef(answer);
-        char *text;
-        Py_ssize_t size;
-        if (!data || PyBytes_AsStringAndSize(data, &text, &size) < 0) {
-            Py_CLEAR(left);
-        } else {
-            ssize_t sent = send_bytes(socket, data);
-            socket->waiting = false;
-            if (sent < size && !append(left, Py_BuildValue("ny#", i, text + sent, size - sent))) Py_CLEAR(left);
-        }
-        Py_XDECREF(data);
+        ssize_t sent = has_passed(deadline) ? 0 : send_bytes(socket, data), rest = Py_SIZE(data) - sent;
+        socket->waiting = false;
+        if (rest && !append(left, Py_BuildValue("ny#", i, PyBytes_AS_STRING(data) + sent, rest))) Py_CLEAR(left);
     }
+    Py_XDECREF(outputs);
     return left;
 }
 
@@ -183,7 +195,8 @@ static PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__sockets(void) {
-    decrypt_name = PyUnicode_InternFromString("decrypt"), encrypt_name = PyUnicode_InternFromString("encrypt");
+    decrypt_name = PyUnicode_InternFromString("decrypt_briefly");
+    encrypt_name = PyUnicode_InternFromString("encrypt");
     PyObject *module = decrypt_name && encrypt_name ? PyModule_Create(&definition) : NULL;
     if (module && PyModule_AddType(module, &SocketType) < 0) Py_CLEAR(module);
     return module;

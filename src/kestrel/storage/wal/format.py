@@ -46,10 +46,12 @@ class Segment(Struct, eq=False, gc=False):
     size: int = 0
     entries: int = 0
     """How many of its entries some log still holds."""
+    direct: bool = False
+    """This process writes it past the page cache. Readers must bypass the cache too, or they could fill it wrongly."""
 
     @classmethod
-    def new(cls, number: int) -> "Segment":
-        return cls(number, secrets.randbits(64))
+    def new(cls, number: int, direct: bool = False) -> "Segment":
+        return cls(number, secrets.randbits(64), direct=direct)
 
     @classmethod
     def named(cls, name: str) -> "Segment | None":
@@ -170,8 +172,8 @@ def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
     return Frame(kind, partition, durable, run, position, count, time, body)
 
 
-def unpack_entry(data: bytes, segment: Segment, offset: int) -> Entry:
-    frame = unpack(memoryview(data), segment.salt, offset)
+def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:
+    frame = unpack(data, segment.salt, offset)
     if frame is None:
         raise Damaged(f"the log file {segment.name} fails its checksum at byte {offset}")
     return Entry(frame.position, frame.records, frame.time, frame.kind == Kind.EVENTS, frame.body)

@@ -8,8 +8,13 @@ from pathlib import Path
 from msgspec import Struct
 
 from kestrel.errors import Damaged, Unreadable
+from kestrel.limits import MIB
 from kestrel.log.entry import Entry
+from kestrel.storage.reader import read_cold
 from kestrel.storage.wal.format import Segment, unpack_entry
+
+_READ_BYTES, _GAP_BYTES = 2 * MIB, MIB // 16
+"""Each direct read waits for the disk, so one takes several frames, and short gaps between them."""
 
 
 class Extent(Struct, frozen=True):
@@ -39,10 +44,26 @@ def read_located(located: Located) -> Iterator[Entry]:
     """
     for extent in located.extents:
         with open_segment(Path(located.directory), extent.segment) as descriptor:
-            for offset, size in extent.frames:
-                yield unpack_entry(os.pread(descriptor, size, offset), extent.segment, offset)
+            read = read_cold if extent.segment.direct else os.pread
+            for frames in _read_together(extent):
+                start = frames[0][0]
+                data = memoryview(read(descriptor, sum(frames[-1]) - start, start))
+                for offset, size in frames:
+                    yield unpack_entry(data[offset - start :][:size], extent.segment, offset)
     for fields in located.unwritten:
         yield Entry(*fields)
+
+
+def _read_together(extent: Extent) -> Iterator[list[tuple[int, int]]]:
+    group: list[tuple[int, int]] = []
+    most = _READ_BYTES if extent.segment.direct else 0
+    for offset, size in extent.frames:
+        if group and not (0 <= offset - sum(group[-1]) <= _GAP_BYTES and offset + size - group[0][0] <= most):
+            yield group
+            group = []
+        group.append((offset, size))
+    if group:
+        yield group
 
 
 @contextmanager

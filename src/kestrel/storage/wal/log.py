@@ -3,10 +3,12 @@
 import contextlib
 import time
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from kestrel.errors import Damaged, Unreadable
 from kestrel.log.entry import Entry, Progress, Snapshot
@@ -28,7 +30,7 @@ class PartitionLog:
     """Implements `log.entry.Log`. Changes become durable with the node's next `Wal.flush`.
 
     Damage shortens the log and destroys nothing. The entries from the damaged one on become its *remnant*, which keeps
-    its files, across restarts too, until the log is whole again or a later term has been opened without it.
+    its files, across restarts too, until the log is whole again. A later term drops only what it leaves out.
     """
 
     def __init__(
@@ -123,7 +125,7 @@ class PartitionLog:
 
     def adopt(self, term: int, keep: int, route: Route | None = None) -> None:
         self._cut(min(keep, self.last))
-        self._drop_remnant()
+        self._drop_remnant(keep if keep > self.last else 0)
         self.head.term, self.head.route, self._synced = term, route, 0
         self.write_head()
 
@@ -152,6 +154,12 @@ class PartitionLog:
             raise
         self._unreadable_since.pop(position, None)
         return entries
+
+    def entries_after(self, position: int) -> Iterator[Entry]:
+        """As they are now, for another thread, which reads only those from disk that have left memory."""
+        slots = self._slots[bisect_right(self._slots, position, key=_position) :]
+        cached = [slot.entry for slot in slots if slot.entry is not None]
+        return chain(read_located(self._locate(slots[: len(slots) - len(cached)])), cached)
 
     def snapshot(self) -> Snapshot | None:
         return self.head.snapshot
@@ -254,10 +262,12 @@ class PartitionLog:
             self._remnant.setdefault(slot.position, []).append(slot)
             slot.segment.entries += 1
 
-    def _drop_remnant(self) -> None:
-        for slot in chain.from_iterable(self._remnant.values()):
-            slot.segment.entries -= 1
-        self._remnant, self.head.remnant = {}, ()
+    def _drop_remnant(self, after: int = 0) -> None:
+        for position in [position for position in self._remnant if position > after]:
+            for slot in self._remnant.pop(position):
+                slot.segment.entries -= 1
+        spans = self.head.remnant
+        self.head.remnant = tuple((start, min(end, after + 1), run) for start, end, run in spans if start <= after)
 
     def _read_remnant(self) -> Entry | None:
         """The entry after `last`, unless it is damaged or gone."""
@@ -288,7 +298,7 @@ class PartitionLog:
     def _locate(self, slots: list[Slot]) -> Located:
         written = bisect_left(slots, True, key=lambda slot: not self._tail.is_written(slot))
         extents = [
-            Extent(Segment(segment.number, segment.salt), [(slot.offset, slot.size) for slot in group])
+            Extent(replace(segment), [(slot.offset, slot.size) for slot in group])
             for segment, group in groupby(slots[:written], attrgetter("segment"))
         ]
         entries = (slot.entry for slot in slots[written:] if slot.entry is not None)

@@ -9,6 +9,8 @@ from kestrel.log.entry import Entry
 from kestrel.storage.wal.format import HEADER_BYTES, Head, Kind, Manifest, Segment, Slot, pack_header
 
 CACHE_BYTES = 16 * 1024 * 1024
+DIRECT_CACHE_BYTES = 256 * 1024 * 1024
+"""For files that the page cache lacks, so that the loop doesn't wait for the disk. Archived entries leave sooner."""
 _SLOT_BYTES = 1024
 """Charged for each cached entry, so that a flood of small ones is bounded too."""
 _SMALL_BYTES = 32 * 1024
@@ -68,10 +70,11 @@ class Tail:
     def synced(self, batch: GroupCommit) -> None:
         self._durable = (batch.segment.number, batch.offset + batch.size)
         self.unsynced_bytes -= batch.size
-        while self._cached_bytes > CACHE_BYTES and self.is_written(self._cached[0]):
-            slot = self._cached.popleft()
-            slot.entry = None
-            self._cached_bytes -= slot.size + _SLOT_BYTES
+        while self._cached_bytes > CACHE_BYTES and self.is_written(oldest := self._cached[0]):
+            if oldest.entry and oldest.segment.direct and self._cached_bytes <= DIRECT_CACHE_BYTES:
+                break
+            self._cached.popleft().entry = None
+            self._cached_bytes -= oldest.size + _SLOT_BYTES
 
     def _add(self, kind: Kind, partition: int, body: bytes | memoryview, *entry_fields: int) -> None:
         batch, size = self.batch, HEADER_BYTES + len(body)

@@ -21,6 +21,8 @@ from kestrel.storage.wal.writer import Writer
 FILE_BYTES = 64 * MIB
 FILE_SECONDS = 60.0
 """A file also ends at this age. Only a file that has ended can be deleted, and its raw records must not linger."""
+BUSY_FILE_BYTES, BUSY_FILE_SECONDS = FILE_BYTES, 5.0
+"""If a file gets that large that soon, the next bypasses the page cache. See `journal/direct-log.md`."""
 
 
 class Wal:
@@ -54,7 +56,7 @@ class Wal:
         self.found_damage = recovered.damaged
         self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
-        self._file_ends_at = time.monotonic() + FILE_SECONDS
+        self._file_began = time.monotonic()
         self._memory = Memory(self.directory)
         self._logs = {
             partition: PartitionLog(partition, self.directory, self._tail, self._memory, head, slots, remnant)
@@ -175,9 +177,10 @@ class Wal:
         segment = batch.segment
         # Small files give their space back sooner.
         file_bytes = min(self._file_bytes, MIB) if self.full else self._file_bytes
-        is_due = segment.size >= file_bytes or time.monotonic() >= self._file_ends_at
-        if is_due or segment is self._writer.lost or self._emptied:
-            self._emptied, self._file_ends_at = False, time.monotonic() + FILE_SECONDS
+        age_s = time.monotonic() - self._file_began
+        if segment.size >= file_bytes or age_s >= FILE_SECONDS or segment is self._writer.lost or self._emptied:
+            self._emptied, self._file_began = False, time.monotonic()
             self._segments.append(segment)
-            segment = Segment.new(segment.number + 1)
+            is_busy = segment.size >= BUSY_FILE_BYTES and age_s < BUSY_FILE_SECONDS
+            segment = Segment.new(segment.number + 1, direct=is_busy)
         return self._tail.take(segment)

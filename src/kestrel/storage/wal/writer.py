@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from kestrel.storage import disk
+from kestrel.storage.direct import append_direct
 from kestrel.storage.wal.format import MARK_NAME, Segment, pack_mark
 from kestrel.storage.wal.space import Space
 from kestrel.storage.wal.tail import GroupCommit
@@ -42,6 +43,8 @@ class Writer:
         self._segment: Segment | None = None
         self._file = self._mark = self._folder = -1
         self._end = 0
+        self._last_block: bytes | None = None
+        """For `append_direct`. None if the file is written through the page cache."""
         self._link_checked = 0.0
         self._closing = False
         # The caller waits for one batch before it submits the next, apart from the last at closing.
@@ -126,7 +129,7 @@ class Writer:
         if self._end and not self._space.low:
             with contextlib.suppress(OSError):
                 os.posix_fallocate(self._file, 0, min(self._file_bytes, 2 * self._end))
-        self._segment, self._end = segment, 0
+        self._segment, self._end, self._last_block = segment, 0, b"" if segment.direct else None
 
     def _finish_file(self) -> None:
         """Cuts off the unused space, which recovery would take for damage in any file but the last."""
@@ -138,6 +141,10 @@ class Writer:
 
     def _write(self, batch: GroupCommit) -> None:
         offset = batch.offset
+        if self._last_block is not None:
+            self._last_block = append_direct(self._file, offset, self._last_block, batch.buffers)
+            if self._last_block is not None:
+                return
         for start in range(0, len(batch.buffers), _BUFFERS_IN_WRITE):
             buffers = batch.buffers[start : start + _BUFFERS_IN_WRITE]
             end = offset + sum(map(len, buffers))

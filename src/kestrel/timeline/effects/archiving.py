@@ -22,6 +22,9 @@ def cut_over(timeline: Prefix, record: records.Cutover) -> bool:
     closing = timeline.closings[0] if timeline.closings else None
     if closing and record.through > closing.through:
         return False
+    era = timeline.spread.archiving
+    if record.through > era.until or (record.through == era.until and record.deferred):
+        return False
     if record.removed[:1] != ((timeline.deferred.file.name,) if timeline.deferred else ()):
         return False
     if record.exact_until != timeline.exact_until:
@@ -63,4 +66,5 @@ def name_advertisers(timeline: Prefix, record: records.Named) -> bool:
 
 
 def _note_advertisers(timeline: Prefix, names: Iterable[str]) -> None:
-    note_advertisers(timeline.advertisers, names, timeline.settings.first_unreached(timeline.time), timeline.floor)
+    until = timeline.settings.first_unreached(timeline.time)
+    note_advertisers(timeline.advertisers, names, until, timeline.counts_floor)

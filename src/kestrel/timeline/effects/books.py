@@ -11,7 +11,7 @@ def book(timeline: Prefix, record: records.Book) -> bool:
         return False
     if record.settled is not None:
         timeline.billed_expired = timeline.position
-    elif record.start is not None and record.start < timeline.floor:
+    elif record.start is not None and record.start < timeline.counts_floor:
         return False
     books.version = timeline.position
     books.entries.update({record.key: record.value} if record.value else {}, **record.more)
@@ -29,7 +29,7 @@ def file_entries(timeline: Prefix, record: records.Filed) -> bool:
         return False
     if (
         not timeline.kept <= record.kept <= record.settled
-        or not timeline.settled <= record.settled <= timeline.final_until
+        or not timeline.settled <= record.settled <= timeline.fileable_until
     ):
         return False
     if not timeline.files.keys() >= set(record.removed):

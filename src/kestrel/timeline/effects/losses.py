@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, joined, outside
+from kestrel.timeline.absences import Absence, inside, joined, outside
 from kestrel.timeline.effects.catalog import rewrite
 from kestrel.timeline.effects.common import add_files, drop_files, mark_span
 from kestrel.timeline.effects.exemptions import note_late
@@ -107,6 +107,8 @@ def backfill(timeline: Prefix, record: records.Backfill) -> bool:
     note_late(timeline, [(name, (each.start, each.end)) for each in waited for name in each.advertisers])
     # These minutes had no counts, and not all of their raw records are left to count them from.
     uncounted = [(timeline.absent[name].uncounted_from, timeline.absent[name].end) for name in record.names]
+    for start, end in joined(inside(uncounted, timeline.counts_floor, timeline.floor)):
+        mark_span(timeline, start, end, record.through, "amendment")
     recountable = list(outside(timeline.frozen(), timeline.floor, END_OF_TIME))
     timeline.incomplete = joined(
         [*timeline.incomplete, *(part for each in uncounted for part in outside(recountable, *each))]

@@ -86,7 +86,7 @@ def switch(timeline: Prefix, record: records.Switch) -> bool:
     note_changed(timeline, number, record.changed)
     if record.restated and record.restated.counts:
         timeline.restated = dict([*timeline.restated.items(), (number, record.restated)][-RESTATEMENTS:])
-    for low, high in outside(frozen, max(start, timeline.floor), until):
+    for low, high in outside(frozen, max(start, timeline.counts_floor), until):
         mark_span(timeline, low, high, timeline.archived, "epoch")
     timeline.replay, timeline.switched = None, timeline.position
     if not replay.catches_up:
@@ -126,7 +126,7 @@ def bound_replay(timeline: Prefix) -> None:
 
 
 def forgo_before(timeline: Prefix, replay: Replay, floor: int) -> None:
-    if timeline.books and replay.rounds and timeline.counted_ranges(replay.start, floor):
+    if timeline.counts_outlast and replay.rounds and timeline.counted_ranges(replay.start, floor):
         replay.forgone_until = floor
     replay.begin_at(floor)
 

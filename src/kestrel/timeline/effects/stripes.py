@@ -6,39 +6,63 @@ from kestrel.settings import END_OF_TIME
 from kestrel.timeline import records
 from kestrel.timeline.effects.exemptions import exempt_from
 from kestrel.timeline.prefix import Closing, Prefix
-from kestrel.timeline.stripes import ENDED_STRIPES, MOST_HOMES, Resize, Round, Stripe, Tally
+from kestrel.timeline.stripes import (
+    ENDED_STRIPES,
+    MOST_HOMES,
+    Barrier,
+    Era,
+    Resize,
+    Round,
+    Seat,
+    Stripe,
+    Tally,
+    late_hours_of,
+)
 
 
 def gather(timeline: Prefix, record: records.Gathered) -> bool:
-    spread, stretches = timeline.spread, record.stretches
-    starts = [(stripe.number, stripe.gathered) for stripe in spread.stripes]
+    spread, stretches, seats = timeline.spread, record.stretches, timeline.spread.seats()
+    starts = [(seat.stripe.number, seat.stripe.gathered) for seat in seats]
     if [(each.stripe, each.after) for each in stretches] != starts or record.basis != timeline.counting_basis():
         return False
     events = sum(each.events for each in stretches)
     position = timeline.position - events
-    for index, (stripe, stretch) in enumerate(zip(spread.stripes, stretches, strict=True)):
+    for seat, stretch in zip(seats, stretches, strict=True):
+        stripe = seat.stripe
         if stretch.lost:
-            _give_up_cursors(timeline, index, stretch.lost[0][0])
+            _give_up_cursors(timeline, seat, stretch.lost[0][0])
         exempt_from(timeline, position, stretch.exempt)
         position += stretch.events
-        if stretch.broken and (stretch.events or not stripe.broken):
+        if stretch.broken and not stripe.broken:
+            _break(timeline, seat)
+        elif stripe.broken and stretch.events:
             recount_all(timeline)
         stripe.gathered, stripe.barrier = stretch.through, stretch.barrier or stripe.barrier
-        stripe.lost, stripe.broken = stripe.lost + stretch.lost, stripe.broken or stretch.broken
+        stripe.lost += stretch.lost
     if events:
         size = max(len(record.counts) + len(record.pending or b""), *(each.size for each in stretches))
-        ends = tuple((each.through, each.events) for each in stretches)
-        spread.rounds.append(Round(timeline.position, spread.as_of, size, sum(each.late for each in stretches), ends))
+        ends = tuple((each.through, each.events) for each in stretches[-len(spread.stripes) :])
+        late = sum(each.late for each in stretches)
+        spread.rounds.append(Round(timeline.position, spread.as_of, size, late, ends, late_hours_of(stretches)))
         if record.pending is None:
             recount_pending(timeline)
     spread.as_of = max(spread.as_of, record.as_of)
     return True
 
 
-def _give_up_cursors(timeline: Prefix, index: int, end: int) -> None:
+def _break(timeline: Prefix, seat: Seat) -> None:
+    """Later stripes may have the ids of events that this one has lost, and would take their resends for duplicates."""
+    for each in timeline.spread.seats():
+        each.stripe.broken |= each.stripe is seat.stripe or each.era.opened >= seat.era.until
+    if timeline.spread.resize:
+        timeline.refolded = timeline.position
+    recount_all(timeline)
+
+
+def _give_up_cursors(timeline: Prefix, seat: Seat, end: int) -> None:
     """That stripe's log was cut at `end`. Readers who were shown a later event of it must begin again."""
-    for each in timeline.spread.rounds:
-        through, events = each.stretches[index]
+    for each in timeline.spread.rounds_of(seat.era):
+        through, events = each.stretches[seat.share[0]]
         if events and through > end:
             timeline.lost.append((each.position - each.events - 1, timeline.position))
             return
@@ -57,22 +81,31 @@ def pass_barrier(timeline: Prefix, record: records.Passed) -> bool:
         return False
     if barrier.closed_until > timeline.closed_until:
         timeline.closings.append(Closing(barrier.closed_until, timeline.position - 1))
-    if barrier.settings != spread.barrier.settings:
-        timeline.configured = timeline.position
-    spread.barrier, spread.announced, spread.passed = barrier, None, timeline.position - 1
+    _obey(timeline, barrier)
+    spread.announced, spread.passed = None, timeline.position - 1
     return True
+
+
+def _obey(timeline: Prefix, barrier: Barrier) -> None:
+    """Stripes have accepted events under their last barrier's settings, however long ago the home's changed."""
+    spread = timeline.spread
+    if spread.stripes and barrier.settings != spread.barrier.settings:
+        timeline.configured = timeline.position
+    spread.barrier = barrier
 
 
 def archive_rounds(timeline: Prefix, record: records.Cutover) -> None:
     """The stripes' part of a cutover that has taken effect."""
-    spread = timeline.spread
+    spread, era = timeline.spread, timeline.spread.archiving
     archived = [each for each in spread.rounds if each.position <= record.through]
     del spread.rounds[: len(archived)]
-    for index, stripe in enumerate(spread.stripes):
-        if not spread.rounds:
+    for index, stripe in enumerate(era.stripes):
+        if not spread.rounds or record.through == era.until:
             stripe.archived = stripe.gathered
         elif archived:
             stripe.archived = archived[-1].stretches[index][0]
+    if record.through == era.until:
+        spread.ended = [*spread.ended, *spread.retiring.pop(0).stripes][-ENDED_STRIPES:]
     if spread.stripes:
         as_of = spread.rounds[0].as_of_before if spread.rounds else spread.as_of
         timeline.archived_time = min(timeline.archived_time, as_of)
@@ -109,7 +142,7 @@ def recount_pending(timeline: Prefix) -> None:
 
 
 def take_recount(timeline: Prefix, record: records.Recounted) -> bool:
-    spread, rest = timeline.spread, Tally(record.tally.since, record.until)
+    spread, rest = timeline.spread, Tally(record.tally.since, record.until, record.hashed)
     if record.tally != (spread.pending if record.is_pending else spread.current):
         return False
     if record.is_pending:
@@ -130,6 +163,13 @@ def plan(timeline: Prefix, record: records.Planned) -> bool:
     return True
 
 
+def reclaim(timeline: Prefix, record: records.Reclaimed) -> bool:
+    spread = timeline.spread
+    spread.resize = Resize(record.plan, record.stripes, draining=True)
+    spread.serials = max(spread.serials, *(number // MOST_HOMES for number in record.stripes))
+    return True
+
+
 def drop_plan(timeline: Prefix, record: records.Unplanned) -> bool:
     if timeline.spread.resize is None or timeline.spread.is_draining:
         return False
@@ -147,14 +187,20 @@ def drain(timeline: Prefix, record: records.Drained) -> bool:
 
 def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
     spread, resize = timeline.spread, timeline.spread.resize
-    if resize is None or resize.position != record.plan or not timeline.is_drained:
+    if resize is None or resize.position != record.plan or not spread.has_stopped:
         return False
-    if spread.stripes and not resize.stripes:  # The home's folds lack the stripes' ids.
-        timeline.refolded = timeline.position
-    end_stripes(timeline)
-    spread.stripes = [Stripe(number, resize.position) for number in resize.stripes]
+    if resize.stripes and not any(each.broken for each in spread.stripes):
+        spread.retiring.append(Era(spread.stripes, spread.opened, timeline.position))
+        spread.resize, spread.opened = None, timeline.position
+    elif spread.rounds or spread.retiring:
+        return False
+    else:
+        if spread.stripes and not resize.stripes:  # The home's folds lack the stripes' ids.
+            timeline.refolded = timeline.position
+        end_stripes(timeline)
     # A closing that has fallen due since the last barrier needs a barrier of its own.
-    spread.barrier, spread.as_of = replace(timeline.next_barrier(), closed_until=timeline.closed_until), timeline.time
+    _obey(timeline, replace(timeline.next_barrier(), closed_until=timeline.closed_until))
+    spread.stripes, spread.as_of = [Stripe(number, resize.position) for number in resize.stripes], timeline.time
     return True
 
 
@@ -163,6 +209,6 @@ def end_stripes(timeline: Prefix) -> None:
     spread = timeline.spread
     if spread.stripes:
         spread.counted_until = timeline.settings.first_unreached(timeline.time)
-    spread.ended = [*spread.ended, *spread.stripes][-ENDED_STRIPES:]
-    spread.stripes, spread.rounds, spread.resize, spread.announced = [], [], None, None
+    spread.ended = [*spread.ended, *(seat.stripe for seat in spread.seats())][-ENDED_STRIPES:]
+    spread.stripes, spread.retiring, spread.rounds, spread.resize, spread.announced = [], [], [], None, None
     spread.opened = timeline.archived

@@ -10,7 +10,7 @@ import { plainly } from "./errors.js";
 import { nodeTable } from "./nodes.js";
 import { ordersThrough } from "./orders.js";
 import { showOverview } from "./overview.js";
-import { partitionTable } from "./partitions.js";
+import { partitionTables } from "./partitions.js";
 import { showProblems } from "./problems.js";
 import { Refusals } from "./refusals.js";
 import { Replays } from "./replays.js";
@@ -34,7 +34,7 @@ const order = ordersThrough(
   () => level,
   () => (hurryStatus(), hurryReplays()),
 );
-const partitions = partitionTable();
+const showPartitions = partitionTables();
 const nodes = nodeTable(api, order);
 const replays = new Replays(api, order, times, () => Date.now() + clockOffset);
 const refusals = new Refusals(times);
@@ -57,7 +57,7 @@ async function readStatus() {
   fill(byId("level"), level && `The cluster is at level ${level}.`);
   showOverview(status, times);
   showProblems(status);
-  partitions.show(status.partitions);
+  showPartitions(status.partitions);
   nodes.show(status.nodes);
   const unlisted = status.nodes.length < status.summary.nodes;
   const listed = `The ${count(status.nodes.length)} that most need attention, of ${count(status.summary.nodes)}`;

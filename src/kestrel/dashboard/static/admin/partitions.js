@@ -8,23 +8,60 @@ const ofLeader = (title, field, show) => numeric(title, field, (value, { leader 
 
 const replicaBadge = ({ node, state }) => badge(`${node} ${state}`, toneOf(state) === "good" ? "" : toneOf(state));
 
-export const partitionTable = () =>
+const nodesOf = ({ replicas }) => replicas.map(({ node }) => node).join(" ");
+
+const stateColumn = (id) => ({
+  title: "State",
+  value: (row) => `${urgency(row.state)} ${row[id]}`,
+  show: (_, row) => stateBadge(row.state),
+});
+const replicasColumn = {
+  title: "Replicas",
+  value: (row) => row.leader ?? "",
+  show: (_, row) => row.replicas.map(replicaBadge),
+};
+
+/** Returns a function that shows the partitions of `/v1/status`, and the stripes of those that are spread. */
+export function partitionTables() {
+  const [partitions, stripes] = [partitionTable(), stripeTable()];
+  return (rows) => {
+    const ofAll = rows.flatMap(({ partition, stripes = [] }) => stripes.map((each) => ({ ...each, partition })));
+    partitions.show(rows);
+    stripes.show(ofAll);
+    byId("spread").hidden = byId("stripes").hidden = !ofAll.length;
+  };
+}
+
+const stripeTable = () =>
+  new Table(byId("stripes"), {
+    label: "Stripes",
+    key: (row) => String(row.stripe),
+    words: (row) => `${row.partition} ${row.stripe} ${row.state} ${nodesOf(row)}`,
+    search: byId("search-partitions"),
+    pageSize: 10,
+    sortBy: 2,
+    columns: [
+      { title: "Stripe", value: (row) => row.stripe },
+      { title: "Partition", value: (row) => row.partition },
+      stateColumn("stripe"),
+      replicasColumn,
+      ofLeader("Events/s", "events_per_s", count),
+    ],
+  });
+
+const partitionTable = () =>
   new Table(byId("partitions"), {
     label: "Partitions",
     key: (row) => String(row.partition),
-    words: (row) => `${row.partition} ${row.state} ${row.replicas.map(({ node }) => node).join(" ")}`,
+    words: (row) => `${row.partition} ${row.state} ${nodesOf(row)}`,
     search: byId("search-partitions"),
     pageSize: 10,
     sortBy: 1,
     empty: "The partitions have not been placed yet.",
     columns: [
       { title: "Partition", value: (row) => row.partition },
-      {
-        title: "State",
-        value: (row) => `${urgency(row.state)} ${row.partition}`,
-        show: (_, row) => stateBadge(row.state),
-      },
-      { title: "Replicas", value: (row) => row.leader ?? "", show: (_, row) => row.replicas.map(replicaBadge) },
+      stateColumn("partition"),
+      replicasColumn,
       ofLeader("Events/s", "events_per_s", count),
       ofLeader("Lag", "lag_ms", duration),
       ofLeader("Closing lag", "closing_lag_ms", duration),
@@ -32,5 +69,6 @@ export const partitionTable = () =>
       numeric("Missing copies", "missing_copies"),
       ofLeader("Stored", "file_bytes", bytes),
       ofLeader("Epoch", "epoch", String),
+      numeric("Logs", "logs"),
     ],
   });

@@ -19,11 +19,27 @@ const change = (amount, currency) => (currency ? moneyIn(currency, { signDisplay
 const moneyOf = ({ money }) => Object.entries(money).map(([currency, amount]) => change(amount, currency));
 const read = (api, epoch, signal) => api.get(`/v1/epochs/${epoch}/preview`, {}, { signal, patience: PATIENCE_MS });
 
+const addedTypes = (rows) =>
+  [...new Set(rows.flatMap((row) => Object.keys(row.types ?? {})))]
+    .filter((type) => type !== "impression" && type !== "click")
+    .sort();
+const eventsOf = (row, type) => row.types?.[type]?.count ?? 0;
+const typeColumns = (rows, show) =>
+  addedTypes(rows).map((type) => ({ title: type, kind: "number", value: (row) => eventsOf(row, type), show }));
+
+/** Their total, such as "5 impressions, 1 click and 2 of type conversion". */
+function inWords(rows) {
+  const total = (value) => rows.reduce((sum, row) => sum + value(row), 0);
+  const builtIn = (noun) => plural(total((row) => row[`${noun}s`]), noun);
+  const added = (type) => `${count(total((row) => eventsOf(row, type)))} of type ${type}`;
+  const parts = [...["impression", "click"].map(builtIn), ...addedTypes(rows).map(added)];
+  return `${parts.slice(0, -1).join(", ")} and ${parts.at(-1)}`;
+}
+
 /** Activation counts the open windows again at once. */
 function openWindows({ rules, current }, times) {
   if (!rules.length) return "Open windows keep their rules.";
-  const total = (key, noun) => rules.reduce((sum, rule) => sum + rule[key][`${noun}s`], 0);
-  const caught = (key) => ["impression", "click"].map((noun) => plural(total(key, noun), noun)).join(" and ");
+  const caught = (key) => inWords(rules.map((rule) => rule[key]));
   const since = `Since ${times.minute(current.from)} UTC, the changed rules would catch ${caught("current")}`;
   return `Open windows are counted again. ${since}; now they catch ${caught("in_force")}.`;
 }
@@ -32,7 +48,8 @@ function exactCounts({ total, advertisers_affected: affected }) {
   if (!affected) return "No exact count changes.";
   const money = moneyOf(total).join(" and ") || "No priced amount";
   const counts = `impressions ${signed(total.impressions)}, clicks ${signed(total.clicks)}`;
-  return `${money} for ${plural(affected, "advertiser")}: ${counts}.`;
+  const added = addedTypes([total]).map((type) => `, ${type} ${signed(eventsOf(total, type))}`);
+  return `${money} for ${plural(affected, "advertiser")}: ${counts}${added.join("")}.`;
 }
 
 /**
@@ -78,13 +95,14 @@ export async function showPreview(api, times, { epoch, replay_from: from }, over
 
 function showRules({ rules, current }, times, overtaken) {
   const table = element("div");
-  const traffic =
-    `Current traffic, since ${times.second(current.from)} UTC, has ${plural(current.impressions, "impression")} and ` +
-    `${plural(current.clicks, "click")}. `;
+  const traffic = `Current traffic, since ${times.second(current.from)} UTC, has ${inWords([current])}. `;
   const about = `${overtaken ? "" : traffic}An event counts for the first rule that it fails.`;
   fill(byId("preview-rules"), element("h3", {}, CAUGHT), element("p", { class: "muted" }, about), table);
   const caught = (rule) => (overtaken ? ["history"] : Object.keys(AMONG)).filter((key) => rule[key]);
   const named = (rule, { among }) => [foreign(rule), element("p", { class: "muted" }, among)];
+  const rows = rules.flatMap((rule) =>
+    caught(rule).map((key) => ({ rule: rule.rule, among: AMONG[key], ...rule[key] })),
+  );
   new Table(table, {
     label: CAUGHT,
     key: (row) => `${row.among} ${row.rule}`,
@@ -93,8 +111,9 @@ function showRules({ rules, current }, times, overtaken) {
       { title: "Rule", kind: "name", value: (row) => row.rule, show: named },
       numeric("Impressions", "impressions", count),
       numeric("Clicks", "clicks", count),
+      ...typeColumns(rows, count),
     ],
-  }).show(rules.flatMap((rule) => caught(rule).map((key) => ({ rule: rule.rule, among: AMONG[key], ...rule[key] }))));
+  }).show(rows);
 }
 
 function showChanges({ total, advertisers, advertisers_affected: affected }, live) {
@@ -108,6 +127,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
     fact("Advertisers", count(affected)),
     fact("Impressions", signed(total.impressions)),
     fact("Clicks", signed(total.clicks)),
+    ...addedTypes([total]).map((type) => fact(type, signed(eventsOf(total, type)))),
     fact("Money", moneyOf(total).join(", ") || NONE),
   );
   new Table(byId("preview-advertisers"), {
@@ -119,6 +139,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
       { title: "Advertiser", kind: "name", value: (row) => row.advertiser, show: foreign },
       numeric("Impressions", "impressions", signed),
       numeric("Clicks", "clicks", signed),
+      ...typeColumns(advertisers, signed),
       numeric("Amount", "amount", (amount, { currency }) => change(amount, currency)),
     ],
   }).show(advertisers);

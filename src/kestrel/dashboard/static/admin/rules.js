@@ -9,9 +9,11 @@ const IN_DIALOG = 200;
 const VERBS = { added: "+ ", removed: "− ", replaced: "" };
 const NOTHING = { rules: {}, definition: null };
 
-/** Each custom rule is a setting of its own. */
-function settingsOf({ rules: { custom: _, ...rules }, custom_json: custom, definition }) {
-  const named = Object.entries(custom ?? {}).map(([name, text]) => [`custom rule ${name}`, text]);
+/** Each custom rule, sum and view is a setting of its own. */
+function settingsOf({ rules: { custom: _, ...rules }, custom_json: custom, definition, sums, views }) {
+  const named = Object.entries({ "custom rule": custom, "sum of": sums, view: views }).flatMap(([kind, each]) =>
+    Object.entries(each ?? {}).map(([name, value]) => [`${kind} ${name}`, [value].flat().join(", ")]),
+  );
   return new Map([...Object.entries(rules), ...named, ["definition", definition]]);
 }
 

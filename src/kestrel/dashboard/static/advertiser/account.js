@@ -112,22 +112,25 @@ export class Account {
   }
 
   /**
-   * Gives `price(campaign, counts)` at the rates of that time. That has the unrounded `spend`, and how many events were
-   * `missing` a value that is priced. Both are 0 without rates in that currency.
+   * Gives `price(campaign, counts)` at the rates of that time. That has the unrounded `spend`, its parts in a map
+   * `of` each type, and how many events were `missing` a value that is priced. All are 0 without rates in that currency.
    */
   pricesAt(time, currency) {
     const { rates, own } = this.#inForceAt(time) ?? {};
-    if (!rates || rates.currency !== currency) return () => ({ spend: 0, missing: 0 });
+    if (!rates || rates.currency !== currency) return () => ({ spend: 0, of: new Map(), missing: 0 });
     return (campaign, { impressions, clicks, types = {} }) => {
       const { cpm, cpc, prices } = own.get(campaign) ?? {};
-      let [spend, missing] = [(impressions * (cpm ?? rates.cpm)) / 1000 + clicks * (cpc ?? rates.cpc), 0];
+      const of = new Map(
+        Object.entries({ impression: (impressions * (cpm ?? rates.cpm)) / 1000, click: clicks * (cpc ?? rates.cpc) }),
+      );
+      let missing = 0;
       for (const [type, { each, of_sum: ofSum }] of Object.entries({ ...rates.prices, ...prices })) {
         const typed = Object.hasOwn(types, type) ? types[type] : { count: 0 };
         const count = type === "impression" ? impressions : type === "click" ? clicks : typed.count;
-        spend += count * (each ?? 0) + (typed.sum ?? 0) * (ofSum ?? 0);
+        of.set(type, (of.get(type) ?? 0) + count * (each ?? 0) + (typed.sum ?? 0) * (ofSum ?? 0));
         if (Number(ofSum)) missing += typed.missing ?? count;
       }
-      return { spend, missing };
+      return { spend: [...of.values()].reduce((sum, each) => sum + each), of, missing };
     };
   }
 }

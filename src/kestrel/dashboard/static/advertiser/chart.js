@@ -1,4 +1,5 @@
 // One bar for each window: solid if exact, hatched if provisional, with a line at the cutover.
+// A bar that is a stack of several keys is pale where it is provisional.
 
 import { STEP_MS } from "./ranges.js";
 
@@ -12,14 +13,16 @@ export class Chart {
   #parent;
   #times;
   #plot;
+  #stacked;
   #view = null;
   #ordinals = new Map();
 
-  /** `onPoint(window, pin)` reports the window under the pointer or the keyboard, or null. */
-  constructor(parent, times, onPoint) {
+  /** `onPoint(window, pin)` reports the window under the pointer or the keyboard, or null. `stacked` names colours. */
+  constructor(parent, times, onPoint, stacked = null) {
+    this.#stacked = stacked;
     this.#parent = parent;
     this.#times = times;
-    this.#plot = new uPlot(this.#options(), [[], [], []], parent);
+    this.#plot = new uPlot(this.#options(), this.#data(), parent);
     new ResizeObserver(() => parent.clientWidth && this.#plot.setSize(this.#size())).observe(parent);
     matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => this.#plot.redraw(true, true));
 
@@ -35,15 +38,30 @@ export class Chart {
     });
   }
 
-  /** `view` has `windows`, their `values`, the `measure`, the `step` and the `selected` index, or is null. */
+  /** `view` has `windows`, their `values`, the `measure`, the `step` and the `selected` index, or is null.
+   * A stacked chart has `layers` in place of `values`: those of each colour, from the bottom up. */
   show(view) {
     if (view?.step !== this.#view?.step || this.#ordinals.size > 1000) this.#ordinals.clear();
     this.#view = view;
-    const windows = view?.windows ?? [];
-    const of = (kind) => windows.map((window, index) => (window.kind === kind ? view.values[index] : null));
-    this.#plot.setData([windows.map((_, index) => index), of("exact"), of("provisional")]);
+    this.#plot.setData(this.#data());
     // The bars are placed by index, so time moves on without a change of scale, and uPlot would keep its labels.
     this.#plot.redraw(false, true);
+  }
+
+  /** A stack is drawn from its top down, each layer over the one before. */
+  #data() {
+    const { windows = [], values, layers } = this.#view ?? {};
+    const indexes = windows.map((_, index) => index);
+    const of = (kind) => indexes.map((index) => (windows[index].kind === kind ? values[index] : null));
+    const upTo = (top) => indexes.map((index) => layers.slice(0, top + 1).reduce((sum, each) => sum + each[index], 0));
+    return [indexes, ...(this.#stacked?.map((_, top) => upTo(top)).reverse() ?? [of("exact"), of("provisional")])];
+  }
+
+  #series() {
+    const bars = { paths: uPlot.paths.bars({ size: [0.74, 56] }), points: { show: false } };
+    const solid = (name) => ({ ...bars, width: 0, fill: () => this.#colour(name) });
+    const hatched = { ...bars, width: 1, stroke: () => this.#colour("provisional"), fill: () => this.#hatching() };
+    return this.#stacked?.map(solid).reverse() ?? [solid("exact"), hatched];
   }
 
   #at(index) {
@@ -64,7 +82,6 @@ export class Chart {
   }
 
   #options() {
-    const bars = { paths: uPlot.paths.bars({ size: [0.74, 56] }), points: { show: false } };
     const axis = { stroke: () => this.#colour("muted"), font: this.#font(400), ticks: { show: false } };
     return {
       ...this.#size(),
@@ -76,11 +93,7 @@ export class Chart {
         x: { time: false, range: () => [-0.6, (this.#view?.windows.length ?? 1) - 0.4] },
         y: { range: (_, low, high) => [0, Math.max(1.05 * high || 0, this.#view?.measure.whole ? 4 : 0) || 0.01] },
       },
-      series: [
-        {},
-        { ...bars, width: 0, fill: () => this.#colour("exact") },
-        { ...bars, width: 1, stroke: () => this.#colour("provisional"), fill: () => this.#hatching() },
-      ],
+      series: [{}, ...this.#series()],
       axes: [
         {
           ...axis,
@@ -150,8 +163,17 @@ export class Chart {
     ctx.restore();
   }
 
+  #makePale(first) {
+    const [{ ctx, bbox }, left] = [this.#plot, this.#edge(first)];
+    ctx.save();
+    Object.assign(ctx, { globalCompositeOperation: "destination-out", globalAlpha: 0.45, fillStyle: "black" });
+    ctx.fillRect(left, bbox.top, bbox.left + bbox.width - left, bbox.height);
+    ctx.restore();
+  }
+
   #drawCutover() {
     const first = this.#view?.windows.findIndex(({ kind }) => kind === "provisional") ?? -1;
+    if (first >= 0 && this.#stacked) this.#makePale(first);
     if (first < 1) return;
     const { ctx, bbox } = this.#plot;
     const [x, unit] = [this.#edge(first), uPlot.pxRatio];

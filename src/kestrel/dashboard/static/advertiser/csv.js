@@ -3,6 +3,7 @@
 import { element } from "../shared/dom.js";
 import { COUNTS } from "./ledger.js";
 import { clickRate } from "./measures.js";
+import { missingOf, ofType, sumOf, typesIn } from "./types.js";
 
 const FIGURES = [...COUNTS, "click_rate", "estimated_spend", "currency"];
 const NAME_PART = 40;
@@ -13,10 +14,42 @@ export const decimal = (text) => ({ toString: () => text });
 /** As the zone's clocks show it, in a form that spreadsheets read as a time. */
 export const localTime = (times, time) => new Date(times.wall(time)).toISOString().slice(0, 19).replace("T", " ");
 
+const time = (ms) => new Date(ms).toISOString().replace(".000", "");
+
+/** `[name, cell(row)]` for the added and summed types of the rows, named as in the API's tables. */
+function typeColumns(rows) {
+  const sum = (each) => (each.summed ? decimal(sumOf(each)) : null);
+  const counted = { count: (each) => each.count, invalid: (each) => each.invalid };
+  return typesIn(rows).flatMap(([type, isSummed]) =>
+    Object.entries(isSummed ? { ...counted, sum, missing: missingOf } : counted).map(([name, read]) => [
+      `${type}_${name}`,
+      (row) => read(ofType(row, type)),
+    ]),
+  );
+}
+
+/** An answer for one window of a view. Its last row, which has no key, is `other`. */
+export function saveView({ advertiser, times }, { view, fields, windows: [window], as_of, stale }, rows) {
+  const { start, end, kind, version, epoch, overflow = false, incomplete = false } = window;
+  const columns = [
+    ...Object.entries({ advertiser, start, end, kind, version, epoch }).map(([name, value]) => [name, () => value]),
+    ...fields.map((field, at) => [`key_${field}`, ({ key }) => key?.[at]]),
+    ["other", ({ key }) => !key],
+    ...COUNTS.map((name) => [name, (row) => row[name]]),
+    ...typeColumns(rows),
+    ...Object.entries({ overflow, incomplete, as_of, stale }).map(([name, value]) => [name, () => value]),
+  ];
+  const lines = rows.map((row) => columns.map(([, read]) => read(row)));
+  saveCsv(
+    [advertiser, view, daysOf(times, Date.parse(start), Date.parse(end))],
+    [columns.map(([name]) => name), ...lines],
+  );
+}
+
 /** `lines` pair a row of totals with the window, or the span of windows, that it covers. `what` goes in the name. */
 export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
   const { advertiser, currency, times } = account;
-  const time = (ms) => new Date(ms).toISOString().replace(".000", "");
+  const types = typeColumns(lines.map(([row]) => row));
   const rounded = (number) => (number == null ? null : Number(number.toFixed(6)));
   const marked = windows.some(({ incomplete }) => incomplete);
   const rows = lines.map(([row, { start, end, kind, version, epoch, incomplete = false }]) => [
@@ -25,10 +58,12 @@ export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
     ...[rounded(clickRate(row)), rounded(row.spend), currency, snapshot.as_of, stale],
     ...[localTime(times, start), localTime(times, end), times.zone, account.omittedCurrencies(start, end).join(" ")],
     ...(marked ? [incomplete] : []),
+    ...types.map(([, read]) => read(row)),
   ]);
   const header = [
     ...["advertiser", "campaign", "start", "end", "kind", "version", "epoch", ...FIGURES, "as_of", "stale"],
     ...["local_start", "local_end", "time_zone", "omitted_currencies", ...(marked ? ["incomplete"] : [])],
+    ...types.map(([name]) => name),
   ];
   saveCsv([advertiser, ...what, daysOf(times, windows[0].start, windows.at(-1).end)], [header, ...rows]);
 }

@@ -1,9 +1,10 @@
 // The windows of the range on screen, with running totals. An update costs only as much as the windows that changed.
 
 import { STEP_MS } from "./ranges.js";
+import { addSpend, addTypes, byTypeOf } from "./types.js";
 
 export const COUNTS = ["impressions", "clicks", "invalid_impressions", "invalid_clicks"];
-const ADDED_UP = [...COUNTS, "typed", "spend", "missing"];
+const ADDED_UP = [...COUNTS, "missing"];
 
 /**
  * `spend` is in the account's currency, and `otherSpend` has an amount for each other one that priced some minute.
@@ -14,7 +15,7 @@ const zero = () => ({
   clicks: 0,
   invalid_impressions: 0,
   invalid_clicks: 0,
-  typed: 0,
+  byType: new Map(),
   spend: 0,
   otherSpend: {},
   missing: 0,
@@ -38,9 +39,8 @@ export const hasEvents = (window) => entriesOf(window).length > 0;
 
 function add(sum, counts, sign = 1) {
   for (const name of ADDED_UP) sum[name] += sign * counts[name];
-  for (const currency in counts.otherSpend) {
-    sum.otherSpend[currency] = (sum.otherSpend[currency] ?? 0) + sign * counts.otherSpend[currency];
-  }
+  addSpend(sum, counts, sign);
+  addTypes(sum.byType, counts.byType, sign);
 }
 
 export class Ledger {
@@ -116,10 +116,15 @@ export class Ledger {
 
   #withSpend(window) {
     const rows = this.#pricedIn(this.#account.currency, window);
+    for (const row of rows.values()) {
+      row.byType = byTypeOf(row);
+      for (const [type, each] of row.byType) each.spend = row.of.get(type) ?? 0;
+    }
     for (const currency of this.#account.omittedCurrencies(window.start, window.end)) {
-      for (const [name, { spend, missing }] of this.#pricedIn(currency, window)) {
+      for (const [name, { spend, of, missing }] of this.#pricedIn(currency, window)) {
         (rows.get(name).otherSpend ??= {})[currency] = spend;
         rows.get(name).missing += missing;
+        for (const [type, each] of rows.get(name).byType) each.otherSpend[currency] = of.get(type) ?? 0;
       }
     }
     return rows;
@@ -129,12 +134,12 @@ export class Ledger {
   #pricedIn(currency, window) {
     const { end, earlier = [], apart = [] } = window;
     const last = this.#account.pricesAt(end - 1, currency);
-    const rows = new Map(
-      entriesOf(window).map(([name, each]) => [name, { ...each, typed: typedEvents(each), ...last(name, each) }]),
-    );
+    const rows = new Map(entriesOf(window).map(([name, each]) => [name, { ...each, ...last(name, each) }]));
     const correct = (row, right, wrong) => {
       row.spend += right.spend - wrong.spend;
       row.missing += right.missing - wrong.missing;
+      for (const [type, spend] of right.of) row.of.set(type, (row.of.get(type) ?? 0) + spend);
+      for (const [type, spend] of wrong.of) row.of.set(type, (row.of.get(type) ?? 0) - spend);
     };
     for (const [name, counts] of apart) correct(rows.get(OTHER), last(name, counts), last(OTHER, counts));
     for (const part of earlier) {
@@ -167,7 +172,7 @@ export class Ledger {
       if (!this.#campaigns.has(campaign)) this.#campaigns.set(campaign, zero());
       const sum = this.#campaigns.get(campaign);
       add(sum, counts, sign);
-      if (!sum.typed && !hasCounts(sum)) this.#campaigns.delete(campaign);
+      if (!sum.byType.size) this.#campaigns.delete(campaign);
     }
   }
 }

@@ -1,4 +1,4 @@
-// The five figures that the page shows, each worked out from four counts and a price.
+// The five figures that the page shows, each worked out from a row's counts and prices.
 
 import { NONE, compact, count, moneyIn, percent, plural, shortPercent } from "../shared/format.js";
 
@@ -39,7 +39,7 @@ export function measuresFor(account) {
       id: "filtered",
       title: "Filtered",
       ...counted,
-      value: (row) => row.invalid_impressions + row.invalid_clicks,
+      value: (row) => [...row.byType.values()].reduce((sum, { invalid }) => sum + invalid, 0),
       note: (row) => (row?.invalid_clicks ? `not billed; ${plural(row.invalid_clicks, "click")}` : "not billed"),
     },
     {

@@ -1,9 +1,10 @@
 // Says when new rules have changed this advertiser's counts, and what a replay found and left.
 
 import { button, byId, element, fill, foreign } from "../shared/dom.js";
-import { count, plural } from "../shared/format.js";
+import { count, exactly, plural } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { browserStorage } from "../shared/storage.js";
+import { isAdded } from "./types.js";
 
 const POLL_MS = 60_000;
 const SHOWN = 3;
@@ -14,7 +15,21 @@ const reason = (notice) => ["The reason given: “", foreign(notice), /[.!?]$/.t
 function moves({ before, after }) {
   const moved = FIGURES.filter((name) => before[name] !== after[name]);
   const each = (name) => `billable ${name} went from ${count(before[name])} to ${count(after[name])}`;
-  return moved.map(each).join(", and ");
+  return [...moved.map(each), ...movesOfTypes(before.types, after.types)].join(", and ");
+}
+
+function movesOfTypes(before = {}, after = {}) {
+  const [old, now] = [before, after].map((types) => new Map(Object.entries(types)));
+  const sum = (each) => (each.sum == null ? "none" : exactly(each.sum));
+  return Object.keys({ ...before, ...after }).flatMap((type) => {
+    const [from, to] = [old, now].map((types) => types.get(type) ?? { count: 0 });
+    return [
+      isAdded(type) &&
+        from.count !== to.count &&
+        `billable ${type} events went from ${count(from.count)} to ${count(to.count)}`,
+      from.sum !== to.sum && `the sum of ${type} events went from ${sum(from)} to ${sum(to)}`,
+    ].filter(Boolean);
+  });
 }
 
 /** A replay's figures cover only the minutes that it replayed, so the sentence speaks for no others. */

@@ -11,6 +11,8 @@ import { measuresFor } from "./measures.js";
 import { Ranking } from "./ranking.js";
 import { Reasons } from "./reasons.js";
 import { Spelling } from "./spelling.js";
+import { Types, typeMeasure } from "./types.js";
+import { Views } from "./views.js";
 
 const CHECK = "Check its spelling; case matters.";
 
@@ -29,6 +31,8 @@ export class Traffic {
   #tiles;
   #chart;
   #table;
+  #types;
+  #views;
   #reasons;
   #ranking;
   #spelling;
@@ -54,7 +58,14 @@ export class Traffic {
     this.#spelling = new Spelling(account, () => this.#draw());
     this.#ranking = new Ranking(account, () => this.#drawTable());
     this.#measures = measuresFor(account);
-    this.#measure = this.#measures.find(({ id }) => id === fragment().get("show")) ?? this.#measures[0];
+    const type = /^type-([a-z][a-z0-9_]{0,31})$/.exec(fragment().get("show"))?.[1];
+    this.#measure =
+      this.#measures.find(({ id }) => id === fragment().get("show")) ?? (type ? typeMeasure(type) : this.#measures[0]);
+    this.#types = new Types(this.#measures.at(-1), (measure) => {
+      this.#choose(this.#measures.find(({ id }) => id === measure.id) ?? measure);
+      byId("chart-card").scrollIntoView({ block: "nearest" });
+    });
+    this.#views = new Views(account, this.#measures.slice(0, -1));
     this.#reasons = new Reasons(account, () => this.#drawWindows());
     this.#tiles = this.#measures.map((measure) =>
       button("", () => this.#choose(measure), { id: `tile-${measure.id}` }),
@@ -158,6 +169,10 @@ export class Traffic {
       );
     });
     this.#drawTable();
+    this.#types.show(totals ?? null);
+    this.#views.show(
+      ledger && { range: this.#range, windows: ledger.windows, campaign: this.#campaign, measure: this.#measure },
+    );
     fill(byId("coverage"), ledger && this.#coverage());
     fill(byId("chart-title"), `${this.#measure.title} by ${this.#range.step}`, only && [": ", foreign(this.#campaign)]);
     byId("all-campaigns").hidden = !only;
@@ -187,7 +202,12 @@ export class Traffic {
 
   #drawWindows() {
     const { step } = this.#range;
-    const context = { measures: this.#measures, reasons: this.#reasons, times: this.#account.times, step };
+    const context = {
+      measures: [...new Set([...this.#measures, this.#measure])],
+      reasons: this.#reasons,
+      times: this.#account.times,
+      step,
+    };
     if (!this.#charted) {
       this.#chart.show(null);
       return showDetail(null, null, context);

@@ -1,0 +1,1 @@
+"""An outside check of a whole release. README.md says what it does."""

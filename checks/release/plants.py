@@ -1,0 +1,84 @@
+"""Shows that the checker can fail: each plant falsifies one entry of a real record, and its promise must break."""
+
+import json
+import re
+
+from .promises import judge, parallel, spans
+from .record import LIGHT
+
+NAME = LIGHT[-1]
+
+
+def add(field, step):
+    """Changes the first whole number or amount of that name."""
+    return lambda text: re.sub(
+        rf'("{field}":"?)(\d+)', lambda found: f"{found[1]}{int(found[2]) + step}", text, count=1
+    )
+
+
+def without(pattern, count):
+    return lambda text: re.sub(rf"(?m)^.*{pattern}.*\n", "", text, count=count)
+
+
+def swap(old, new):
+    return lambda text: text.replace(old, new, 1)
+
+
+def with_(**members):
+    return lambda text: json.dumps(json.loads(text) | members)
+
+
+# The promise, the kind of entry, a text that it must hold, and the change.
+PLANTS = [
+    ("P1 the log has every acknowledged event", "log", "", without('"type":"click"', 50)),
+    ("P1 a resend is a duplicate", "log", "", swap('"duplicate"', '"valid"')),
+    ("P1 the log has only what was sent and not refused", "log", "", swap('"id":"', '"id":"x')),
+    ("P1 nothing counts twice or unsent", "poll", '"rows"', add("sum", 1)),
+    ("P2 a reader's windows only move forward", "stream", '"kind":"exact"', add("version", -(2**52))),
+    ("P2 a plain read is the newest", "poll", "", add("version", -1)),
+    ("P2 a version has one content", "poll", '"campaigns"', add("clicks", -1)),
+    ("P1 in the end each event counts once", "poll", "", add("clicks", -1)),
+    ("P3 exact equals a recount", "poll", '"sum"', add("sum", 1)),
+    ("P4 an old answer is marked stale", "poll", "", with_(as_of="2020-01-01T00:00:00Z")),
+    ("P4 a poll has all that was saved before as_of", "poll", "", add("missing", -1)),
+    ("P4 a stream has all that was saved before as_of", "stream", '"kind":"exact".*"clicks"', add("clicks", -1)),
+    ("P6 closed counts are the first exact ones", "stream", '"close".*"clicks"', add('close".*?"clicks', -1)),
+    ("an active epoch governs its minutes, and no others", "poll", "", add("epoch", -1)),
+    ("the feed skips no change", "feed", f'"{NAME}"', without(f'"{NAME}"', 0)),
+    (
+        "spend has the right amounts",
+        "spend",
+        f'"{NAME}".*"amount"',
+        lambda text: text.replace('amount":"', 'amount":"1'),
+    ),
+    ("an invoice equals a recount", "invoice", "", add("amount", 1)),
+    ("all invoices together bill each event once", "invoice", "", with_(lines=[])),
+    ("no invoice is lost or issued twice", "invoices", "", with_(invoices=[])),
+]
+
+
+def falsified(record):
+    for promise, kind, needed, change in PLANTS:
+        fitting = (
+            (i, entry)
+            for i, entry in reversed(list(enumerate(record[kind])))
+            if entry["status"] == 200 and entry.get("advertiser", NAME) == NAME and re.search(needed, entry["text"])
+            if kind != "poll" or entry["client"] == "final"
+        )
+        i, entry = next(fitting)
+        yield promise, {kind: [*record[kind][:i], entry | {"text": change(entry["text"])}, *record[kind][i + 1 :]]}
+    batch = next(post["batch"] for post in record["post"] if post["client"].startswith("send"))
+    refused = [post | {"refused": post["sent"]} if post["batch"] == batch else post for post in record["post"]]
+    yield "P1 nothing counts twice or unsent", {"post": refused}
+    start, end = spans(record, "phase", ["no faults"])[0]
+    silent = [entry for entry in record["poll"] if not start < entry["t1"] < end]
+    yield "P5 fresh reading goes on beside one harmed machine", {"poll": silent}
+
+
+def report(record):
+    promises, changes = zip(*falsified(record), strict=True)
+    before, *after = parallel(lambda i: judge(record | [{}, *changes][i], [NAME])[0].failed, range(len(changes) + 1))
+    caught = [failed[promise] > before[promise] for promise, failed in zip(promises, after, strict=True)]
+    for promise, noticed in zip(promises, caught, strict=True):
+        print("caught" if noticed else "MISSED", promise)
+    return all(caught)

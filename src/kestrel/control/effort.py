@@ -1,0 +1,135 @@
+"""What each log costs the node that leads it, and whether that node has room for more. `spreading.py` goes by it.
+
+The loop serves a gateway and many replicas, and nothing can time them apart. So its CPU time is divided among them by
+their bytes and roles, less a share for messages.
+"""
+
+import math
+import os
+import time
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import psutil
+
+from kestrel import resources
+from kestrel.control.placement import SHARES
+from kestrel.limits import MIB
+
+LEADER, STANDBY, FOLLOWER = SHARES
+GATEWAY = 1.0
+"""What a byte costs the gateway that takes it, if it costs its leader 1."""
+MESSAGE_BYTES = 12_000
+"""A message from a peer costs as much as leading this much. Stripes don't spare a partition's leader any messages."""
+LEAST_BYTES_PER_CORE = 16 * MIB
+"""A second. No machine is as slow as that, so a loop that seems to be is busy with something else."""
+FULL_LOOP = 0.8
+LEAST_FREE = 0.25
+"""A node has room while its loop is less busy than the first, and this share of its cores is free."""
+_EVERY_S, _CORES_EVERY_S = 0.3, 2.0
+_STEP_MEMORY_S = 30.0
+"""Steps come in bursts, and a log can wait a long time for them."""
+
+
+class Usage(NamedTuple):
+    """Running totals, in seconds."""
+
+    now: float
+    loop: float
+    waited: float
+    """By the loop, for a core."""
+    step: float
+    messages: int = 0
+    """How many it has received from peers."""
+
+    @classmethod
+    def measure(cls, step_s: float, messages: int) -> "Usage":
+        """For the loop's thread."""
+        return cls(time.monotonic(), time.thread_time(), resources.waited_s(), step_s, messages)
+
+
+class Work(NamedTuple):
+    """A replica's."""
+
+    role: float
+    total_bytes: int
+    clicks: float = 0.0
+    """Their share of its latest events."""
+
+
+class Effort(NamedTuple):
+    cores: float = 0.0
+    """The larger of its shares of the loop and of the process that runs steps. Clicks are left out, since stripes
+    don't take them."""
+    bytes_per_s: int = 0
+
+
+IDLE = Effort()
+
+
+class Efforts:
+    """Pure."""
+
+    def __init__(self) -> None:
+        self.of_logs: dict[int, Effort] = {}
+        """Of those that the node leads."""
+        self.refused: dict[int, int] = {}
+        """By log, the bytes a second that the node's gateway has refused."""
+        self.is_loop_full = False
+        self._usage: Usage | None = None
+        self._totals: dict[int, int] = {}
+        self._offered, self._refused, self._step = 0, Counter[int](), 0.0
+
+    def note_offer(self, log: int, size: int, is_refused: bool) -> None:
+        self._offered += size
+        if is_refused:
+            self._refused[log] += size
+
+    def is_due(self, now: float) -> bool:
+        return self._usage is None or now >= self._usage.now + _EVERY_S
+
+    def update(self, usage: Usage, replicas: Mapping[int, Work]) -> None:
+        last, totals, offered, refused = self._usage, self._totals, self._offered, self._refused
+        self._usage, self._totals = usage, {log: work.total_bytes for log, work in replicas.items()}
+        self._offered, self._refused = 0, Counter()
+        if last is None:
+            return
+        seconds = usage.now - last.now
+        loop, step = (usage.loop - last.loop) / seconds, max(0.0, usage.step - last.step) / seconds
+        self._step += (1 - math.exp(-seconds / _STEP_MEMORY_S)) * (step - self._step)
+        self.is_loop_full = loop + (usage.waited - last.waited) / seconds > FULL_LOOP
+        self.refused = {log: round(size / seconds) for log, size in refused.items()}
+        sizes = {log: max(0, total - totals.get(log, total)) for log, total in self._totals.items()}
+        led = {log: size for log, size in sizes.items() if size and replicas[log].role == LEADER}
+        weighted = GATEWAY * offered + sum(replicas[log].role * size for log, size in sizes.items())
+        weighted += MESSAGE_BYTES * (usage.messages - last.messages)
+        costs = loop / (weighted or 1), self._step / (sum(led.values()) or 1)
+        cost = min(max(costs), 1 / (LEAST_BYTES_PER_CORE * seconds))
+        self.of_logs = {
+            log: Effort(round(cost * size * (1 - replicas[log].clicks), 3), round(size / seconds))
+            for log, size in led.items()
+        }
+
+
+class FreeCores:
+    """Of those that this process may use. Work of a lower priority gives way, so its time counts as free."""
+
+    def __init__(self) -> None:
+        self._share, self._due_at, self._free_s, self._all_s = 0.0, -math.inf, 0.0, 0.0
+
+    def share(self, now: float) -> float:
+        """While the kernel's figures can't be read, the last answer stands."""
+        if now >= self._due_at:
+            self._due_at = now + _CORES_EVERY_S
+            try:
+                allowed, every = os.sched_getaffinity(0), psutil.cpu_times(percpu=True)
+            except OSError:
+                return self._share
+            own = [times for core, times in enumerate(every) if core in allowed] or every
+            free_s = sum(each.idle + each.iowait + each.nice for each in own)
+            all_s = free_s + sum(each.user + each.system + each.irq + each.softirq + each.steal for each in own)
+            if all_s > self._all_s:
+                self._share = (free_s - self._free_s) / (all_s - self._all_s)
+            self._free_s, self._all_s = free_s, all_s
+        return self._share

@@ -1,0 +1,123 @@
+"""What a leader knows of the nodes, and so where each of its partition's files belongs."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from kestrel.files import placement
+from kestrel.files.catalog import Catalog
+from kestrel.files.drafts import is_draft
+from kestrel.files.host import Host
+from kestrel.files.slices import summaries
+from kestrel.log.route import Route
+from kestrel.settings import END_OF_TIME
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
+
+SETTLE_S = 120.0
+"""A new archive of an old day stays with the replicas this long, because compaction will probably merge it."""
+
+
+class Targets:
+    """Each method that learns something returns whether any file's targets may have changed."""
+
+    def __init__(self, node: Host, partition: Partition, catalog: Catalog) -> None:
+        self._node, self._partition, self._catalog = node, partition, catalog
+        self.replicas: tuple[str, ...] = ()
+        self.gone: set[str] = set()
+        self.down: set[str] = set()
+        self._draining: set[str] = set()
+        self._stripes: dict[int | None, tuple[str, ...]] = {}
+        """The replicas of each open stripe."""
+        self._homes: dict[int, tuple[str, ...]] = {}
+        self._offered: dict[int, tuple[str, ...]] = {}
+
+    def of(self, ref: FileRef) -> tuple[str, ...]:
+        if ref.bucket:
+            return ()
+        if self.stays_draft(ref):
+            return ref.holders
+        period = placement.cold_period(ref, self._partition.timeline.exact_until)
+        published = self._catalog.published.get(ref.name)
+        if period is not None and (published is None or time.monotonic() >= published + SETTLE_S):
+            # Without homes, as while the coordinator is down, a cold file stays where it is.
+            homes = (name for name in self._homes.get(period, ()) if name not in self._draining)
+            preferred = (*homes, *self._in_place(ref))
+        elif ref.share is None or self._is_of_open_stripe(ref):
+            preferred = self.keepers(ref)
+        else:
+            preferred = self._in_place(ref)  # A resize moves no history.
+        return placement.targets(preferred, self.gone, self._node.view.machine_of)
+
+    def stays_draft(self, ref: FileRef) -> bool:
+        timeline = self._partition.timeline
+        has_end = timeline.replay is None or timeline.replay.governs is not None
+        return not has_end and is_draft(timeline, ref) and ref.holders[0] not in self._draining
+
+    def keepers(self, ref: FileRef) -> tuple[str, ...]:
+        """The replicas of the log that works on the file."""
+        return self._stripes.get(self._partition.timeline.spread.keeper_of(ref.share), self.replicas)
+
+    def all_replicas(self) -> set[str]:
+        return set(self.replicas).union(*self._stripes.values())
+
+    def may_include(self, name: str) -> bool:
+        is_home = any(name in homes for homes in self._homes.values())
+        leaving = name in self._draining or name in self.gone or name in self.down
+        return name in self.all_replicas() or (is_home and not leaving)
+
+    def follow(self, route: Route, of_stripes: Iterable[Route]) -> bool:
+        stripes: dict[int | None, tuple[str, ...]] = {each.partition: tuple(sorted(each.nodes)) for each in of_stripes}
+        if changed := set(route.nodes) != set(self.replicas) or stripes != self._stripes:
+            self.replicas, self._stripes = route.nodes, stripes
+        return changed
+
+    def hear_from(self, name: str) -> bool:
+        was_gone = name in self.gone
+        self.gone, self.down = self.gone - {name}, self.down - {name}
+        return was_gone
+
+    async def ask_health(self) -> bool:
+        homes = (name for names in self._homes.values() for name in names)
+        health = await self._node.control.health(sorted({*self._catalog.holders, *self.all_replicas(), *homes}))
+        before = self.gone, self._draining
+        self.gone, self._draining, self.down = (
+            {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
+        )
+        return before != (self.gone, self._draining)
+
+    async def ask_homes(self, staying: bool) -> bool:
+        """Files that are not `staying` are about to go to the bucket, and are not worth moving first."""
+        table, until = self._partition.timeline.table, placement.cold_until(self._partition.timeline.exact_until)
+        days = await summaries(table, _periods_on_disks, "archive", "incoming") if staying else ()
+        cold = sorted({period for periods in days for period, end in periods.items() if end <= until})
+        offered = await self._node.control.homes(self._partition.number, cold) if cold else {}
+        before, leaving = self._homes, self.gone | self._draining
+        self._homes = {
+            period: placement.homes(before.get(period, ()), self._offered.get(period, ()), names, self.down, leaving)
+            for period, names in offered.items()
+        }
+        self._offered = offered
+        return before != self._homes
+
+    def _is_of_open_stripe(self, ref: FileRef) -> bool:
+        spread = self._partition.timeline.spread
+        return ref.first > spread.opened and spread.keeper_of(ref.share) in self._stripes
+
+    def _in_place(self, ref: FileRef) -> tuple[str, ...]:
+        """The holders that stay, and then nodes to fill their gaps."""
+        staying = [name for name in ref.holders if name not in self._draining and name not in self.gone]
+        return placement.zones_first(staying, self.keepers(ref), self._node.view.zone_of)
+
+
+def _periods_on_disks(files: Iterable[FileRef]) -> dict[int, int]:
+    """Those with which the files will move to history nodes, each with its files' earliest end."""
+    ends: dict[int, int] = {}
+    for ref in files:
+        if not ref.bucket and (period := placement.cold_period(ref, END_OF_TIME)) is not None:
+            ends[period] = min(ref.end, ends.get(period, ref.end))
+    return ends

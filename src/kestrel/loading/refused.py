@@ -1,0 +1,107 @@
+"""Holds the events that a cluster did not take, by advertiser, so that they delay no other advertiser's."""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from kestrel.client.backoff import Backoff
+from kestrel.client.resting import advertiser_of
+from kestrel.limits import EVENTS_IN_BODY
+from kestrel.loading.loader import BODY_BYTES
+
+T = TypeVar("T")
+_OBJECT_BYTES = 300
+
+
+@dataclass(slots=True)
+class Held(Generic[T]):
+    event: bytes
+    advertiser: bytes
+    origin: T
+
+    @property
+    def memory(self) -> int:
+        """Its origin holds the message, too."""
+        return 2 * len(self.event) + _OBJECT_BYTES
+
+
+@dataclass(slots=True)
+class _Line(Generic[T]):
+    waiting: deque[Held[T]] = field(default_factory=deque)
+    backoff: Backoff = field(default_factory=Backoff)
+    due: float = 0.0
+    is_stuck: bool = False
+    """Its last try saved nothing, so the next is of one event."""
+    is_flowing: bool = False
+    """Its last try left nothing over."""
+    in_flight: int = 0
+
+
+class Refused(Generic[T]):
+    """Each advertiser's events leave in the order in which they came, and in one request at a time."""
+
+    def __init__(self) -> None:
+        self._lines: dict[bytes, _Line[T]] = {}
+        """The one that has waited longest for a try is first."""
+        self.memory = 0
+
+    def __bool__(self) -> bool:
+        return bool(self._lines)
+
+    def add(self, events: Iterable[tuple[bytes, T]], due: float) -> None:
+        for event, origin in events:
+            held = Held(event, advertiser_of(event), origin)
+            if held.advertiser not in self._lines:
+                self._lines[held.advertiser] = _Line(due=due)
+            self._append(held)
+
+    def join(self, events: list[bytes], origin_of: Callable[[int], T]) -> list[int]:
+        """Takes the events whose advertisers already wait here. Returns the indexes of the others.
+
+        A line whose last events are on their way takes no more, or a busy advertiser would never leave it.
+        """
+        others = []
+        for index, event in enumerate(events):
+            line = self._lines.get(advertiser := advertiser_of(event))
+            if line and (line.waiting or not line.is_flowing):
+                self._append(Held(event, advertiser, origin_of(index)))
+            else:
+                others.append(index)
+        return others
+
+    def _append(self, held: Held[T]) -> None:
+        self._lines[held.advertiser].waiting.append(held)
+        self.memory += held.memory
+
+    def take(self, now: float) -> list[Held[T]]:
+        """One request's events, which must then be given to `settle`."""
+        taken: list[Held[T]] = []
+        room = BODY_BYTES
+        for advertiser in [name for name, line in self._lines.items() if not line.in_flight and line.due <= now]:
+            if room <= 0 or len(taken) == EVENTS_IN_BODY:
+                break
+            line = self._lines[advertiser] = self._lines.pop(advertiser)
+            while line.waiting and room > 0 and len(taken) < EVENTS_IN_BODY and not (line.is_stuck and line.in_flight):
+                taken.append(held := line.waiting.popleft())
+                room, line.in_flight = room - len(held.event) - 1, line.in_flight + 1
+        return taken
+
+    def settle(self, taken: list[Held[T]], left: Iterable[int], now: float, retry_after: float) -> list[Held[T]]:
+        """`left` has the indexes of those that need another try. Returns the others."""
+        again = set(left)
+        ended = [held for index, held in enumerate(taken) if index not in again]
+        self.memory -= sum(held.memory for held in ended)
+        for index in sorted(again, reverse=True):
+            self._lines[taken[index].advertiser].waiting.appendleft(taken[index])
+        advanced, refused = {held.advertiser for held in ended}, {taken[index].advertiser for index in again}
+        for advertiser in advanced | refused:
+            line = self._lines[advertiser]
+            line.in_flight, line.is_stuck, line.is_flowing = 0, advertiser not in advanced, advertiser not in refused
+            if not line.is_stuck:
+                line.backoff.reset()
+            if advertiser in refused:
+                line.due = now + line.backoff.next_delay(retry_after)
+            elif not line.waiting:
+                del self._lines[advertiser]
+        return ended

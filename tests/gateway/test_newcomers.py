@@ -1,0 +1,97 @@
+"""Crowds of senders that connect anew for each request, on a virtual clock."""
+
+from collections import deque
+from functools import partial
+
+import pytest
+
+from kestrel.http.newcomers import Newcomers
+from kestrel.overload import TARGET_S
+
+ACCEPT_S, REFUSE_S, OPEN_S, ANSWER_S = 60e-6, 60e-6, 350e-6, 550e-6
+"""With a third of a core."""
+
+
+class Gateway:
+    """Its heavy clients come straight back after a refusal."""
+
+    def __init__(self, crowd):
+        self.now, self.planned, self.opened = 0.0, [], 0
+        self.newcomers = Newcomers(lambda: self.now, lambda _, serve: self.planned.append(serve))
+        self.kernel = deque([(0.0, "heavy")] * crowd)
+        self.served, self.refused_after_s, self.iterations_s = [], [], []
+
+    def _take(self, sent, client, refusing):
+        self.now += REFUSE_S if refusing else OPEN_S
+        if refusing:
+            self.refused_after_s.append(self.now - sent)
+            self.kernel.append((self.now, client))
+        else:
+            self.opened += 1
+            self.served.append(client)
+
+    def run(self, seconds, other_work_s=0.001):
+        until = self.now + seconds
+        while self.now < until and (self.kernel or self.planned):
+            began, answering_s, self.opened = self.now, self.opened * ANSWER_S, 0
+            self.now += other_work_s + answering_s
+            for _ in range(
+                min(len(self.kernel), int(max(TARGET_S, other_work_s, *self.iterations_s[-1:]) / 3 / ACCEPT_S))
+            ):
+                sent, client = self.kernel.popleft()
+                self.newcomers.add(partial(self._take, sent, client), self.now - sent, client)
+                self.now += ACCEPT_S
+                self.newcomers.note_accepting(ACCEPT_S)
+            self.planned.pop()()
+            self.iterations_s.append(self.now - began)
+        return self
+
+
+@pytest.mark.parametrize("other_work_s", [0.001, 0.02, 0.1])
+def test_a_crowd_is_refused_within_a_second(other_work_s):
+    gateway = Gateway(2700).run(3, other_work_s)
+    assert 0.25 <= min(gateway.refused_after_s) <= max(gateway.refused_after_s) < 1
+
+
+def test_a_crowd_that_retries_at_once_is_all_served_and_never_holds_the_loop():
+    """To serve them takes 3.6 s. A larger crowd would narrow the gate."""
+    gateway = Gateway(4000).run(12)
+    assert len(gateway.served) == 4000 and max(gateway.iterations_s) < 6 * TARGET_S
+
+
+def test_a_slow_loop_spends_little_on_a_heavy_client_and_still_serves_a_light_one():
+    gateway = Gateway(1500).run(3, other_work_s=0.1)
+    assert 0.02 < len(gateway.served) * (OPEN_S + ANSWER_S) / gateway.now < 0.25
+    gateway.kernel.appendleft((gateway.now - 0.2, "light"))
+    assert "light" in gateway.run(0.01, other_work_s=0.1).served
+
+
+def test_while_saving_is_slow_only_light_clients_get_in():
+    gateway = Gateway(1500)
+    gateway.newcomers.is_behind = lambda: gateway.now < 2
+    gateway.kernel.append((0.0, "light"))
+    assert gateway.run(1.5).served == ["light"] and max(gateway.refused_after_s) < 1
+    assert len(gateway.run(6).served) == 1501
+
+
+def test_a_request_that_waited_for_a_paused_process_is_served():
+    gateway = Gateway(1)
+    assert gateway.run(1, other_work_s=30).served and not gateway.refused_after_s
+
+
+def flooded():
+    gateway = Gateway(600)
+    gateway.newcomers.is_behind = lambda: True
+    return gateway.run(3)
+
+
+def test_a_floods_refusals_have_slack_for_a_stall():
+    assert max(flooded().run(0.01, other_work_s=0.65).run(1).refused_after_s) < 1
+
+
+def test_only_a_floods_wait_in_the_kernel_asks_for_more_time_to_accept():
+    def is_late(gateway, waited_s):
+        gateway.newcomers.add(bool, waited_s, "heavy")
+        return gateway.newcomers.is_late
+
+    assert [is_late(flooded(), 0.6), is_late(flooded(), 0.1), is_late(Gateway(0), 0.6)] == [True, False, False]

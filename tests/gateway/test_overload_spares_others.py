@@ -1,0 +1,61 @@
+"""What must go on beside an overload: neighbours' events, and a standby's catching up."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel import limits
+from kestrel.counting.fold import Fold
+from kestrel.fastpath.rebuild import Rebuild
+from kestrel.fastpath.state import State
+from kestrel.log.entry import Entry
+from kestrel.log.leader import Leader
+from kestrel.log.messages import Fitness
+from kestrel.partition.admission import pressure
+from kestrel.partition.credits import LEAST_BYTES, Credits
+from kestrel.settings import Settings
+from tests.counting.traffic import MINUTE, event, rows_of
+
+
+@pytest.mark.parametrize(("share", "credit"), [(0.3, limits.QUEUED_BYTES_PER_PARTITION), (0.45, LEAST_BYTES)])
+def test_a_backlog_of_archiving_cuts_credit_before_the_leader_refuses_anyones_events(share, credit):
+    load, credits = pressure(0, int(share * limits.UNARCHIVED_BYTES), 0, ""), Credits()
+    credits.is_backlogged = load.is_backlogged
+    assert load.level < 0.5 and credits.of("gateway") == credit
+
+
+def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_turns():
+    state, entries, turns = State(Settings(), None), [], []
+    rebuild, rows = Rebuild(state), rows_of([event(id=f"e{number}") for number in range(10)])
+
+    def arrive(count):
+        for _ in range(count):
+            entries.append(entry := Entry(state.position + 1, 10, MINUTE * 60_000, True, rows))
+            state.apply(entry)
+
+    async def rest(events):
+        turns.append(events)
+        assert len(turns) < 100
+        arrive(3)
+
+    arrive(50)
+    log = SimpleNamespace(read=lambda position, most: entries[position // 10 :][: most >> 18])
+    asyncio.run(rebuild.catch_up(Fold(Settings()), log, rest, lambda: False))
+    assert state.fold is not None and turns[0] == 10
+    assert turns.count(0) > len(turns) / 2, "it rested although it was gaining too little"
+
+
+@pytest.mark.parametrize("trouble", ["silent", "ailing"])
+def test_the_planned_standby_keeps_its_half_built_fold_until_another_is_warm(trouble):
+    placed = SimpleNamespace(nodes=("a", "b", "c"))
+    leader = SimpleNamespace(replica=SimpleNamespace(node="a", plan=placed, route=placed), standbys=("b",))
+    leader._began = 0
+    voting = {"c": SimpleNamespace(fitness=Fitness.FIT, warm=False)}
+    if trouble == "ailing":
+        voting["b"] = SimpleNamespace(fitness=Fitness.AILING, warm=False)
+    Leader._choose_standbys(leader, voting, SimpleNamespace(monotonic=60))
+    assert leader.standbys == ("c", "b")
+    voting["c"].warm = True
+    Leader._choose_standbys(leader, voting, SimpleNamespace(monotonic=60))
+    assert leader.standbys == ("c",)

@@ -1,0 +1,79 @@
+"""Events that the cluster refuses hold up no other advertiser's, and their offsets are not committed."""
+
+import asyncio
+import random
+
+import pytest
+
+from kestrel.client.resting import advertiser_of
+from kestrel.loading import relay
+from kestrel.loading.refused import Refused
+from tests.cluster import event
+from tests.loading.test_kafka import brokers  # noqa: F401
+from tests.loading.test_kafka_losses import relaying, until
+
+
+async def produce(brokers, numbers):  # noqa: F811
+    await asyncio.to_thread(brokers.produce, [event(f"e{n}", "down" if n % 2 else "up") for n in numbers], partition=0)
+
+
+async def test_others_go_on_and_the_commit_waits_for_the_refused(brokers, tmp_path):  # noqa: F811
+    await produce(brokers, [0])
+    async with relaying(brokers, tmp_path) as run:
+        await until(lambda: brokers.committed() == 1)
+        run.gateway.verdict = lambda each, _: "refused" if each["advertiser"] == "down" else "saved"
+        for first in range(1, 61, 20):
+            await produce(brokers, range(first, first + 20))
+            await until(lambda last=f"e{first + 19}": last in run.gateway.written)
+        await asyncio.sleep(2 * relay.COMMIT_EVERY_S)
+        assert (brokers.committed(), bool(run.relay.obstacle)) == (1, True)
+        assert not run.gateway.seen["e59"], "one event is enough to try a partition that refuses all"
+
+        run.gateway.verdict = lambda each, _: "rejected" if each["id"] == "e59" else "saved"
+        await until(lambda: brokers.committed() == 61)
+        assert [name for name in run.gateway.written if int(name[1:]) % 2] == [f"e{n}" for n in range(1, 59, 2)]
+        assert (run.relay.totals, run.relay.obstacle) == (relay.Totals(messages=61, saved=60, rejected=1), "")
+    assert '"line":59' in (tmp_path / "rejects").read_text().replace(" ", "")
+
+
+async def test_reading_pauses_when_too_much_is_refused(brokers, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(relay, "REFUSED_BYTES", 1000)
+    await produce(brokers, range(20))
+    async with relaying(brokers, tmp_path, "refused") as run:
+        await until(lambda: run.relay.paused)
+        await produce(brokers, range(20, 40))
+        run.gateway.verdict = lambda *_: "saved"
+        await until(lambda: brokers.committed() == 40)
+        assert sorted(run.gateway.written) == sorted(f"e{n}" for n in range(40))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_held_event_ends_once_and_a_dead_advertiser_keeps_no_other_waiting(seed):
+    rng, refused, requests, ended = random.Random(seed), Refused(), [], []
+    events = [b'{"advertiser":"%b","id":%d}' % (rng.choice([b"dead", b"a", b"b", b"c"]), n) for n in range(300)]
+
+    def turn(now, is_left):
+        if taken := refused.take(now):
+            requests.append(taken)
+        if requests and rng.random() < 0.7:
+            taken = requests.pop(rng.randrange(len(requests)))
+            left = [index for index, held in enumerate(taken) if is_left(held)]
+            ended.extend(held.origin for held in refused.settle(taken, left, now, 1))
+
+    for now, each in enumerate(events):
+        if refused.join([each], lambda _, each=each: each):
+            refused.add([(each, each)], now)
+        turn(now, lambda held: b"dead" in held.event or rng.random() < 0.3)
+    for now in range(300, 400):
+        turn(now, lambda held: b"dead" in held.event)
+    assert sorted(ended) == sorted(each for each in events if b"dead" not in each)
+    for now in range(400, 500):
+        turn(now, lambda _: False)
+    assert (sorted(ended), bool(refused), refused.memory) == (sorted(events), False, 0)
+
+
+@pytest.mark.parametrize(
+    "flaw", [b"\\ud83d", b"\xff", b"raw\ttab", b'","deep":' + b"[" * 50_000 + b"]" * 50_000 + b',"x":"']
+)
+def test_no_flaw_of_an_event_stops_the_search_for_its_advertiser(flaw):
+    assert advertiser_of(b'{"title":"%b","%b":1,"advertiser":"a"}' % (flaw, flaw)) in (b'"a"', b"")

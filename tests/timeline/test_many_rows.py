@@ -1,0 +1,109 @@
+"""A spread partition's sums may have millions of rows. No turn of a node's loop handles more than a piece of them."""
+
+import asyncio
+import random
+from unittest.mock import patch
+
+import pyarrow as pa
+import pytest
+
+from kestrel.archive import packing
+from kestrel.counting.definition import Counter
+from kestrel.counting.fold import Fold
+from kestrel.counting.tallies import Tallies
+from kestrel.fastpath import striped_counts
+from kestrel.fastpath.rebuild import Rebuild
+from kestrel.fastpath.state import State
+from kestrel.fastpath.striped_counts import Sum, merge
+from kestrel.settings import END_OF_TIME, Settings
+from kestrel.stripes.recounting import RECORD_ROWS, cut_by_hash
+
+ROWS = 300_000
+
+
+def counts(numbers, minute=5):
+    numbers, counter = list(numbers), Counter()
+    names = [f"a{number % 7}" for number in numbers], [f"campaign {number}" for number in numbers]
+    counter.load(pa.table([*names, [minute] * len(numbers), *[[1] * len(numbers)] * 4], counter.table().schema))
+    return packing.export(counter)
+
+
+def digest(*exports):
+    packing.load(packing.add_up(exports), total := Counter())
+    return total.digest(0, END_OF_TIME)
+
+
+@pytest.fixture(scope="module")
+def parts():
+    """Two stripes', which share most campaigns."""
+    return counts(range(ROWS - 1000)), counts(range(1000, ROWS))
+
+
+@pytest.fixture(scope="module")
+def pieces(parts):
+    return cut_by_hash(None, parts, 0)
+
+
+def test_a_minute_is_recounted_in_small_records_and_any_leader_can_go_on(parts, pieces):
+    assert max(len(packing.unpack(piece)) for piece, _ in pieces) <= RECORD_ROWS + 2
+    assert sum(len(piece) for piece, _ in pieces) < 2 * sum(map(len, parts))
+    rest = cut_by_hash(None, parts[::-1], pieces[2][1])
+    assert digest(*(piece for piece, _ in (*pieces[:3], *rest))) == digest(*parts)
+    assert [hashed for _, hashed in rest].index(0) == len(rest) - 1
+    assert cut_by_hash(None, (), 0) == [(b"", 0)]
+
+
+def test_a_checkpoint_and_a_new_fold_take_the_sum_in_pieces(parts, pieces):
+    load, table, turns = Tallies.load, Tallies.table, [0]
+
+    def loading(self, rows):
+        turns[-1] += len(rows)
+        load(self, rows)
+
+    def exporting(self, *arguments):
+        turns[-1] += len(rows := table(self, *arguments))
+        return rows
+
+    async def next_turn(_=0):
+        turns.append(0)
+
+    async def story():
+        state = State(Settings(), None)
+        for piece, _ in pieces:
+            state.striped.current.add(piece)
+            await next_turn()
+        state = State(Settings(), state.snapshot())
+        await Rebuild(state).catch_up(Fold(Settings()), None, next_turn, lambda: True)
+        return state.fold
+
+    with patch.object(Tallies, "load", loading), patch.object(Tallies, "table", exporting):
+        fold = asyncio.run(story())
+    assert fold.digest(0, END_OF_TIME) == digest(*parts)
+    assert max(turns) < ROWS / 2 < sum(turns)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_sum_keeps_its_counts_through_merges_closings_and_new_rules(seed, monkeypatch):
+    monkeypatch.setattr(striped_counts, "RECENT_BYTES", 1)
+    monkeypatch.setattr(striped_counts, "SLICE_ROWS", 3)
+    chance, sums, plain, floor = random.Random(seed), [Sum(), Sum()], [Counter(), Counter()], 0
+    merges = []
+    for _ in range(150):
+        which, move = chance.randrange(2), chance.random()
+        if move < 0.7:
+            rows = packing.add_up(counts(chance.sample(range(20), 5), floor + chance.randrange(4)) for _ in range(2))
+            sums[which].add(rows)
+            packing.load(rows, plain[which])
+        elif move < 0.8:
+            merges = [(sums[which], old := list(sums[which].pieces), merge(None, old, floor))]
+        elif move < 0.9 and merges:
+            Sum.take_merged(*merges.pop())
+        elif move < 0.95:
+            floor += 1
+            for each in *sums, *plain:
+                each.forget(floor)
+        else:
+            plain[0].take_over(plain[1], minute := floor + chance.randrange(3))
+            sums, plain[1] = [sums[0].followed_by(sums[1], minute), Sum()], Counter()
+        list(sums[which].copy_to(copy := Counter()))
+        assert copy.digest(floor, END_OF_TIME) == plain[which].digest(floor, END_OF_TIME)
