@@ -103,7 +103,7 @@ def configure(args: argparse.Namespace) -> NodeConfig:
 
 
 def _spread_above() -> int | None:
-    if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "auto") == "auto":
+    if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "0") == "auto":
         return None
     if not (text.isdecimal() and len(text) < 10):
         raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use auto, 0 for never, or a number of events a second")

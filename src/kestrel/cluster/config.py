@@ -96,9 +96,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     Off, a replay on slow disks is 1.6 times as fast and doubles freshness, so use it only without live traffic. A fixed
     rate is steadier and far slower: for disks that another program shares. See `journal/pacing.md`.
     """
-    spread_above: int | None = None
+    spread_above: int | None = 0
     """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that,
-    and None goes by the CPU time of its leaders. See `journal/spreading-by-load.md`."""
+    and None goes by the CPU time of its leaders.
+
+    It lets one advertiser grow past a core without an operator. It is off because a resize can refuse events for
+    seconds on busy nodes. Turn it on where nodes have cores to spare and peaks can't be foreseen. See
+    `journal/spreading-by-default.md`.
+    """
 
     def __post_init__(self) -> None:
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):
