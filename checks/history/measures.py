@@ -50,9 +50,8 @@ class Measures:
             await asyncio.sleep(0.5)
         self._operators.declaration = self._declaration
         await self._activate(None)
-        for name in self._books.advertisers:
-            views = (await self._gateways.insist(calls, "GET", f"/v1/views?advertiser={name}")).reply["views"]
-            self._views_from = max(self._views_from, *(milliseconds(each["from"]) for each in views))
+        declaring = next(each for each in await self._operators.list_epochs() if each.get("views"))
+        self._views_from = milliseconds(declaring["from"])
         self._is_declared = True
 
     async def replay(self) -> None:

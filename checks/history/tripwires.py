@@ -12,6 +12,7 @@ import sys
 from functools import partial
 from pathlib import Path
 
+from kestrel import levels
 from kestrel.cli.main import main
 from kestrel.cluster import identity
 from kestrel.cluster.records import CLUSTER
@@ -41,7 +42,7 @@ def install() -> None:
         return await commit(view, expect, values)
 
     def writing(path, content):
-        if raises_format := path.name == identity.FILE_NAME and b"0.5.0" in content:
+        if raises_format := path.name == identity.FILE_NAME and levels.RELEASES[levels.NEWEST].encode() in content:
             trip("between storing the level and raising a folder's format")
         write(path, content)
         if raises_format:

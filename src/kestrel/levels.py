@@ -1,4 +1,4 @@
-"""Levels, which let a release run beside the one before it.
+"""Levels, which let a release run beside earlier ones.
 
 A cluster writes and sends only what its level allows, and the level rises only when an operator finishes an upgrade.
 See `docs/upgrading.md`.
@@ -6,48 +6,62 @@ See `docs/upgrading.md`.
 
 from collections.abc import Iterable
 from functools import cache
-from typing import Any, Final, TypeVar, get_args
+from typing import Any, Final, NamedTuple, TypeVar, get_args
 
-from msgspec import NODEFAULT, Struct
-from msgspec.structs import fields
+from msgspec import NODEFAULT, UNSET, Struct
+from msgspec.structs import asdict, fields, replace
 
 from kestrel.errors import Conflict
 
 T = TypeVar("T")
 
-RELEASE: Final = "0.5.0"
-PREVIOUS: Final = 4
-NEWEST: Final = 5
-RELEASES: Final = {PREVIOUS: "0.4.0", NEWEST: "0.5.0"}
+RELEASE: Final = "0.6.0"
+RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0"}
 """The first release that knows each level."""
+OLDEST: Final = min(RELEASES)
+"""Whatever states no level has this one."""
+NEWEST: Final = max(RELEASES)
+_LEAVES = frozenset((str, int, bool, bytes, type(None)))
 
-NEW: Final = "new at the newest level"
-"""Marks a field, as in `name: Annotated[int, levels.NEW] = 0`. Its default must mean what the previous level does."""
 
-NEW_KINDS: set[type] = set()
+class Since(NamedTuple):
+    """Marks a field, as in `name: Annotated[int, levels.NEW] = 0`. Its default must mean what lower levels do."""
+
+    level: int
 
 
-def new(kind: type[T]) -> type[T]:
-    """Marks a kind of record or message that the previous level lacks."""
-    NEW_KINDS.add(kind)
+SINCE_5: Final = Since(5)
+NEW: Final = Since(NEWEST)
+
+KINDS: dict[type, int] = {}
+"""The level that added each kind of record or message."""
+
+
+def since_5(kind: type[T]) -> type[T]:
+    KINDS[kind] = 5
     return kind
 
 
-def require(level: int, what: str) -> None:
-    if level < NEWEST:
+def new(kind: type[T]) -> type[T]:
+    KINDS[kind] = NEWEST
+    return kind
+
+
+def require(level: int, what: str, needed: int = NEWEST) -> None:
+    if level < needed:
         raise Conflict(
-            f"{what} needs level {NEWEST}, and the cluster is at level {level}. "
+            f"{what} needs level {needed}, and the cluster is at level {level}. "
             f"Once every node runs Kestrel {RELEASES[NEWEST]}, run `kestrel cluster finish-upgrade`"
         )
 
 
-def novelty(value: object) -> str:
-    """Names something in a record, message or checkpoint that the previous level lacks. Empty if there is nothing."""
+def novelty(value: object, level: int) -> str:
+    """Names something in a record, message or checkpoint that the level lacks. Empty if there is nothing."""
     parts: Iterable[object] = ()
     if isinstance(value, Struct):
-        if (kind := type(value)) in NEW_KINDS:
+        if KINDS.get(kind := type(value), level) > level:
             return kind.__name__
-        for name, default in new_fields(kind).items():
+        for name, default in new_fields(kind, level).items():
             if getattr(value, name) != default:
                 return f"{kind.__name__}.{name}"
         parts = (getattr(value, name) for name in value.__struct_fields__)
@@ -55,14 +69,44 @@ def novelty(value: object) -> str:
         parts = value.values()
     elif isinstance(value, tuple | list | set | frozenset):
         parts = value
-    return next(filter(None, (novelty(part) for part in parts if not isinstance(part, str | int | bytes))), "")
+    return next(filter(None, (novelty(part, level) for part in parts if not isinstance(part, str | int | bytes))), "")
 
 
 @cache
-def new_fields(kind: Any) -> dict[str, Any]:
-    """The defaults of the fields that are marked `NEW`."""
+def new_fields(kind: Any, level: int = OLDEST) -> dict[str, Any]:
+    """The defaults of the fields that the level lacks."""
     return {
         field.name: field.default_factory() if field.default is NODEFAULT else field.default
         for field in fields(kind)
-        if NEW in get_args(field.type)
+        if any(isinstance(mark, Since) and mark.level > level for mark in get_args(field.type))
     }
+
+
+def trimmed(value: object, level: int = OLDEST) -> object:
+    """For an encoder: the value without the unused fields that the level lacks, which its release might refuse."""
+    if isinstance(value, Struct):
+        if not _may_have_new_fields(type(value), level):
+            return value
+        defaults, items = new_fields(type(value), level), asdict(value)
+        unused = {name for name, default in defaults.items() if items[name] == default}
+        if not value.__struct_config__.array_like:
+            if value.__struct_config__.omit_defaults:  # The encoder would not take a trimmed copy for the default.
+                unused |= {name for name in items if any(items[name] is each for each in value.__struct_defaults__)}
+            return replace(value, **{name: UNSET if name in unused else trimmed(items[name], level) for name in items})
+        while next(reversed(items)) in unused:
+            items.popitem()
+        value = tuple(items.values())
+    if isinstance(value, tuple | list):
+        return value if _LEAVES.issuperset(map(type, value)) else [trimmed(each, level) for each in value]
+    return {key: trimmed(each, level) for key, each in value.items()} if isinstance(value, dict) else value
+
+
+@cache
+def _may_have_new_fields(kind: Any, level: int) -> bool:
+    seen, todo = set(), [kind]
+    while todo:
+        if isinstance(each := todo.pop(), type) and issubclass(each, Struct) and each not in seen:
+            seen.add(each)
+            todo += (field.type for field in fields(each))
+        todo += get_args(each)
+    return any(new_fields(each, level) for each in seen)

@@ -29,7 +29,7 @@ from kestrel.settings import Settings
 def test_a_declaration_needs_the_newest_level(declare) -> None:
     declare(levels.NEWEST)
     with pytest.raises(Conflict, match="kestrel cluster finish-upgrade"):
-        declare(levels.PREVIOUS)
+        declare(levels.OLDEST)
 
 
 def test_books_without_types_have_the_previous_levels_bytes() -> None:

@@ -20,7 +20,7 @@ from tests.simulator.world import World
 
 class UnsaltedWorld(World):
     def __init__(self, *arguments):
-        super().__init__(*arguments, level=levels.PREVIOUS)
+        super().__init__(*arguments, level=levels.OLDEST)
         self.cluster = replace(self.cluster, id_salt=UNSET)
         for process in self.processes.values():
             process.view.cluster = self.cluster
@@ -69,7 +69,7 @@ def test_an_id_that_was_made_to_collide_hides_no_other_advertisers_event():
 
 
 def test_an_unsalted_backup_gets_the_salt_of_the_cluster_that_restores_it():
-    backup, timeline = Timeline(Settings(), level=levels.PREVIOUS), Timeline(Settings(id_salt=b"s" * 16))
+    backup, timeline = Timeline(Settings(), level=levels.OLDEST), Timeline(Settings(id_salt=b"s" * 16))
     assert timeline.apply(Entry(1, 1, 60_000, False, encode_record(Restore(backup.snapshot().state))))
     settings = Timeline.restore(timeline.snapshot()).settings
     assert (settings.salt, settings.comparing_salt) == (b"", b"s" * 16)

@@ -1,27 +1,29 @@
-"""The usual story in a cluster that begins at the previous level, and is finished in the middle of the faults.
+"""The usual story in a cluster that begins at an earlier level, and is finished in the middle of the faults.
 
 Nodes hear of that at different times, one of them half a minute late, so leaders and followers differ in level.
 """
 
 import sys
 from collections import defaultdict
+from functools import partial
 from unittest.mock import patch
 
 from kestrel import levels
+from kestrel.cluster import layouts
 from kestrel.partition.partition import Partition
 from tests.simulator.oracle import Broken, require
 from tests.simulator.process import Network, View
 from tests.simulator.run import FAULTS_S, simulate
 from tests.simulator.world import World
 
-HARMLESS = ("Fenced.", "NodeReport.")
+HARMLESS = ("Fenced.", "NodeReport.", "PartitionReport.", "AskStretch.most_bytes", "AskHistory.is_following")
 """New fields that the previous release ignores, and that change no record."""
 
 
 class UpgradingWorld(World):
     def __init__(self, *arguments, **options):
         self.logs, self.upgraded, self.laggard = defaultdict(dict), set(), None
-        super().__init__(*arguments, level=levels.PREVIOUS, **options)
+        super().__init__(*arguments, **options)
         self.before = self.cluster
         self.later(self.random.uniform(10, FAULTS_S - 30), self._finish)
 
@@ -35,11 +37,15 @@ class UpgradingWorld(World):
         self.announce()
 
     def vet(self, value):
-        if self.cluster.level < levels.NEWEST and (new := levels.novelty(value)) and not new.startswith(HARMLESS):
+        if (
+            self.cluster.level < levels.NEWEST
+            and (new := levels.novelty(value, self.cluster.level))
+            and not new.startswith(HARMLESS)
+        ):
             self.fail(Broken(f"{new} was used before the upgrade was finished"))
 
 
-def simulate_upgrade(seed):
+def simulate_upgrade(seed, level=levels.OLDEST, **options):
     refresh, send, call, apply = View.refresh, Network.send, Network.call, Partition._apply_entry
 
     def refreshing(view):
@@ -64,13 +70,14 @@ def simulate_upgrade(seed):
                 partition.node.world.vet(partition.timeline)
 
     with (
-        patch("tests.simulator.run.World", UpgradingWorld),
+        patch("tests.simulator.run.World", partial(UpgradingWorld, level=level)),
         patch.object(View, "refresh", refreshing),
         patch.multiple(Network, send=vetting(send), call=vetting(call)),
         patch.object(Partition, "_apply_entry", applying),
     ):
-        world = simulate(seed)
-    require(world.upgraded == world.routes.keys(), "a partition never reached the new level", world.upgraded)
+        world = simulate(seed, **options)
+    logs = {number for number in world.routes if not layouts.has_ended(world.documents, number)}
+    require(world.upgraded >= logs, "a partition never reached the new level", world.upgraded)
     return world
 
 

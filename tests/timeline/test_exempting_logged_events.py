@@ -51,7 +51,7 @@ def test_a_late_record_is_exempted_even_if_it_was_archived_unjudged(timeline, mo
 def test_no_click_is_exempted_from_the_cap_while_the_previous_release_may_count_it(timeline):
     error = LateRecordsFailed(RULE + CAP, "", [(21, 60, "a")])
     assert len(at_fault(timeline, error)) == 1
-    timeline.level = levels.PREVIOUS
+    timeline.level = levels.OLDEST
     assert at_fault(timeline, error) == []
 
 

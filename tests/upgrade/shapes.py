@@ -1,12 +1,14 @@
-"""Prints the shapes of all that the installed release sends between nodes or stores, as the previous level sees them.
+"""Prints the shapes of all that the installed release sends between nodes or stores, as the given level sees them.
 
-It finds them in the source: the types that are given to the network, or to a decoder. It runs under both releases.
+It finds them in the source: the types that are given to the network, or to a decoder. It runs under each release.
 """
 
 import ast
 import importlib
 import importlib.util
 import json
+import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -19,15 +21,23 @@ READING = {"call", "each", "_ask", "decode", "parse", "Decoder"}
 WITHIN_A_MACHINE = ("__main__", "bench", "cli", "client", "loading", "counting.sandbox", "http")
 WITHIN_A_MACHINE += ("gateway.briefing", "gateway.child", "gateway.supervisor")
 
+LEVEL = int(sys.argv[1])
+KINDS, new_fields = {}, lambda kind: {}
 if importlib.util.find_spec("kestrel.levels"):
-    from kestrel.levels import NEW_KINDS, new_fields
+    from kestrel import levels
     from kestrel.topics import topic_of
+
+    if LEVEL < levels.NEWEST:
+        KINDS = levels.KINDS
+        new_fields = partial(levels.new_fields, level=LEVEL)
 else:
     from kestrel.net.codec import topic_of
 
-    NEW_KINDS, new_fields = (), lambda kind: {}
-
 structs = {}
+
+
+def is_known(kind):
+    return KINDS.get(kind, LEVEL) <= LEVEL
 
 
 def describe(kind):
@@ -35,7 +45,7 @@ def describe(kind):
     if isinstance(kind, inspect.Metadata):
         return describe(kind.type)
     if isinstance(kind, inspect.UnionType):
-        known = {describe(each) for each in kind.types if getattr(each, "cls", None) not in NEW_KINDS}
+        known = {describe(each) for each in kind.types if is_known(getattr(each, "cls", None))}
         return " | ".join(sorted(known))
     if isinstance(kind, inspect.StructType | inspect.NamedTupleType):
         if kind.cls not in structs:
@@ -77,7 +87,7 @@ def main():
     topics = {}
     for module, method, arguments in calls():
         if method in SERVING:
-            for kind in set(types_in(module, arguments[:1])).difference(NEW_KINDS):
+            for kind in filter(is_known, types_in(module, arguments[:1])):
                 topics[f"{topic_of(kind):08X}"] = describe(inspect.type_info(kind))
         elif method in READING:
             for kind in types_in(module, arguments):

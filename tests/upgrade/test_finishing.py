@@ -1,4 +1,4 @@
-"""What an operator sees of an upgrade, and what finishing refuses, beside real nodes of the previous release."""
+"""What an operator sees of an upgrade, and what finishing refuses, beside real nodes of each earlier release."""
 
 import subprocess
 import sys
@@ -11,9 +11,9 @@ from tests.cluster import event, wait_until
 
 
 @pytest.fixture
-def old_cluster(start_cluster, previous, monkeypatch):
+def old_cluster(start_cluster, earlier, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(clusters, "KESTREL", [previous, "-m", "kestrel"])
+        patch.setattr(clusters, "KESTREL", [earlier.python, "-m", "kestrel"])
         return start_cluster()
 
 
@@ -38,13 +38,16 @@ def contents(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.name != "lock"}
 
 
-def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes_out(old_cluster, previous):
+def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes_out(old_cluster, earlier):
     cluster = old_cluster
     spare = cluster.add_node("--roles", "gateway")
     switch(cluster, 0, sys.executable)
     status = cluster.status(0)
     releases = {each["name"]: each["release"] for each in status["nodes"]}
-    assert (status["level"], releases) == (4, {"n0": levels.RELEASE, "n1": "0.4.0", "n2": "0.4.0", "n3": "0.4.0"})
+    assert (status["level"], releases) == (
+        earlier.level,
+        {"n0": levels.RELEASE} | dict.fromkeys(("n1", "n2", "n3"), earlier.name),
+    )
     assert "n1, n2, n3" in unfinished(cluster, 0) and "n1, n2, n3" in refusal(cluster)
     assert b"kestrel_upgrade_unfinished 1.0" in cluster.get("/metrics", node=0).body
 
@@ -59,18 +62,18 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n3", node=0).status == 200, "its removal")
     finish = [*clusters.KESTREL, "cluster", "finish-upgrade", "--dir", cluster.dir]
     for _ in range(2):
-        assert "level 5" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert cluster.status(1)["level"] == 5 and not unfinished(cluster, 1)
+        assert "level 6" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert cluster.status(1)["level"] == 6 and not unfinished(cluster, 1)
     assert b"kestrel_upgrade_unfinished 0.0" in cluster.get("/metrics", node=0).body
 
     cluster.resume(spare)
     assert cluster.send([event("too late")], node=spare).status in (429, 503)
     cluster.kill(spare, 2)
-    before, command = contents(cluster.node_dir(2)), [previous, *cluster.nodes[2]["command"][1:]]
+    before, command = contents(cluster.node_dir(2)), [earlier.python, *cluster.nodes[2]["command"][1:]]
     assert "newer Kestrel" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
     assert contents(cluster.node_dir(2)) == before
     cluster.wipe(2)
-    assert "needs Kestrel 0.5.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+    assert "needs Kestrel 0.6.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
     cluster.restart(2)
     cluster.wait_healthy()
     assert cluster.send([event("afterwards")]).status == 200

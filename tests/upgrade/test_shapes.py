@@ -1,4 +1,4 @@
-"""Apart from what is marked as new, messages, records and stored values have the previous release's shapes."""
+"""Apart from what is marked as new, messages, records and stored values have the earlier releases' shapes."""
 
 import json
 import subprocess
@@ -19,14 +19,17 @@ from kestrel.timeline.timeline import Timeline
 
 
 @pytest.fixture(scope="module")
-def shapes(previous):
+def shapes(earlier):
     script = Path(__file__).with_name("shapes.py")
-    return [json.loads(subprocess.check_output([python, "-P", script])) for python in (previous, sys.executable)]
+    return [
+        json.loads(subprocess.check_output([python, "-P", script, str(earlier.level)]))
+        for python in (earlier.python, sys.executable)
+    ]
 
 
-def test_the_same_topics_are_served(shapes):
+def test_the_same_topics_are_served(shapes, earlier):
     old, new = (each["topics"] for each in shapes)
-    assert len(old) == 100
+    assert len(old) == {4: 100, 5: 110}[earlier.level]
     assert old == new
 
 
@@ -38,6 +41,9 @@ def test_no_shape_has_changed(shapes):
     old, new = (each["structs"] for each in shapes)
     assert {"Timeline", "Cutover", "Route", "Cluster", "Bundle", "Status"} <= old.keys() & new.keys()
     del old["_Reply"]  # What we read of etcd's answers. No node sends or stores it.
+    old.pop("Segment", None)  # A node gives it only to its own workers.
+    for step in old.get("Step", ()):  # Only a home's own worker is given these.
+        step.remove("striped_counts: BytesType()")
     kept = {name: [each for each in old[name] if each in new[name]] for name in old.keys() & new.keys()}
     assert not {name: (old[name], new[name]) for name in kept if len(kept[name]) < min(len(old[name]), len(new[name]))}
 
@@ -67,20 +73,26 @@ class Widened(Struct):
 
 
 def test_a_new_field_is_refused_below_its_level_at_any_depth_unless_it_has_its_default():
-    assert not levels.novelty({"a": [(Widened(1),)]})
-    assert readable(Expire(1), levels.PREVIOUS) and readable(Level(levels.NEWEST), levels.PREVIOUS)
-    with pytest.raises(Conflict, match=r"Widened\.added needs level 5.*kestrel cluster finish-upgrade"):
-        readable(Placed({"a": (Widened(added=[1]),)}), levels.PREVIOUS)
+    assert not levels.novelty({"a": [(Widened(1),)]}, 5)
+    assert readable(Expire(1), levels.OLDEST) and readable(Level(levels.NEWEST), levels.OLDEST)
+    with pytest.raises(Conflict, match=r"Widened\.added needs level 6.*kestrel cluster finish-upgrade"):
+        readable(Placed({"a": (Widened(added=[1]),)}), 5)
 
 
 def test_a_level_rises_once_and_an_unknown_one_stops_the_replica():
-    timeline = Timeline(Settings(), level=levels.PREVIOUS)
+    timeline = Timeline(Settings(), level=levels.OLDEST)
 
     def log(level):
         return timeline.apply(Entry(at := timeline.position + 1, 1, at, False, encode_record(Level(level))))
 
-    assert log(levels.NEWEST) and not log(levels.NEWEST) and not log(levels.PREVIOUS)
+    assert log(levels.NEWEST) and not log(levels.NEWEST) and not log(levels.OLDEST)
     restored = Timeline.restore(timeline.snapshot())
     assert (restored.level, restored.upgraded) == (levels.NEWEST, 1)
     with pytest.raises(Damaged, match="upgrade the node"):
         log(levels.NEWEST + 1)
+
+
+def test_a_later_upgrade_does_not_move_the_time_since_which_sources_are_recorded():
+    timeline = Timeline(Settings(), level=5)
+    assert timeline.apply(Entry(1, 1, 1000, False, encode_record(Level(6, b"salt"))))
+    assert (timeline.level, timeline.upgraded, timeline.settings) == (6, 0, Settings())

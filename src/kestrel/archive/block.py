@@ -18,7 +18,7 @@ from kestrel.archive import _kernels
 from kestrel.archive.compression import zstd
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
 from kestrel.archive.recent import Recent
-from kestrel.archive.series import ALL_KEYS, SEPARATOR, Integers, Series, in_space, run_starts
+from kestrel.archive.series import SEPARATOR, Integers, Series, in_space, run_starts
 from kestrel.counting.spaces import CAMPAIGNS, MARK, Space, split_space
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -45,8 +45,6 @@ Kind = Literal["counts", "marks"]
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
 _BATCH_PAGES, _BATCH_ROWS = 32, 2**22
-_TYPES_KEYS = MARK + b"/", MARK + b"0"
-"""Those of all campaigns' added and summed types."""
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
 _CODES: dict[int, Literal["B", "H", "I"]] = {1: "B", 2: "H", 4: "I"}
 _EXTENT = struct.Struct("<qqq")
@@ -105,9 +103,8 @@ def write_block(
                 format = SPACES_FORMAT if piece.keys[-1] > MARK else format
                 start, end = min(start, int(piece.minute.min())), max(end, int(piece.minute.max()) + 1)
                 _write_piece(file, sections, piece, COMBINE[kind])
-                for own in filter(len, map(piece.within, (ALL_KEYS, _TYPES_KEYS))) if kind == "counts" else ():
-                    for each in totals.values():
-                        each.add(own)
+                for each in totals.values() if kind == "counts" else ():  # Release 0.5.0 finds the views by these.
+                    each.add(piece)
             if sections:
                 header[kind] = _write_sections(file, sections)
         if "counts" in header:

@@ -12,8 +12,8 @@ from kestrel.archive.footers import Footers
 from kestrel.archive.frames import CHECKSUM_BYTES, FrameReader, FrameWriter
 from kestrel.archive.parquet import Group
 from kestrel.archive.series import Integers
-from kestrel.archive.trimmed import trimmed
 from kestrel.counting.text import Keys, Mask
+from kestrel.levels import trimmed
 from kestrel.storage.ranges import Range, Remote
 from kestrel.storage.store import Source
 

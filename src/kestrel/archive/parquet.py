@@ -20,8 +20,8 @@ from kestrel.archive import pages, thrift
 from kestrel.archive.footers import Footers
 from kestrel.archive.frames import check_format, damage_in, raise_unreadable
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
-from kestrel.archive.trimmed import trimmed
 from kestrel.errors import Unavailable
+from kestrel.levels import trimmed
 from kestrel.storage.ranges import Range, Remote
 from kestrel.storage.reader import ColdPath, Reader
 from kestrel.storage.store import DamagedFile, Source
@@ -31,8 +31,10 @@ if TYPE_CHECKING:
 
 FORMAT = 3
 """Formats differ only in encodings. In 1 and 2 text is PLAIN, and in 1 `ip_v4` is BYTE_STREAM_SPLIT."""
-NEWEST_FORMAT = 4
-"""Format 3, with events of added types or row groups in log order."""
+TYPED_FORMAT = 4
+"""Format 3, with events of added types."""
+NEWEST_FORMAT = 5
+"""Format 4, with row groups in log order."""
 MAGIC = b"PAR1"
 FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
 """Field numbers in parquet.thrift."""
@@ -85,7 +87,7 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     highest_advertiser: str
     definition: int
     """The version of the definition under which `duplicate` was decided; 0 if readers must decide again."""
-    added_types: Annotated[bool, levels.NEW] = False
+    added_types: Annotated[bool, levels.SINCE_5] = False
     """Whether it has events of added types. If not, counting has no need to read `type`."""
     in_log_order: Annotated[bool, levels.NEW] = False
     """It has the pages of `copied.py`. Every other row group is sorted by advertiser."""
@@ -98,7 +100,8 @@ class _Listing(Struct):
 
 def describe(groups: Sequence[Group]) -> dict[str, str]:
     """The file's key-value metadata. Parquet's own footer has no checksum, so readers never skip data by it."""
-    format = NEWEST_FORMAT if any(group.added_types or group.in_log_order for group in groups) else FORMAT
+    format = TYPED_FORMAT if any(group.added_types for group in groups) else FORMAT
+    format = NEWEST_FORMAT if any(group.in_log_order for group in groups) else format
     listing = msgspec.json.encode({"format": format, "groups": trimmed(groups)})
     return {_LISTING: listing.decode(), _CHECKSUM: xxh3_64_hexdigest(listing)}
 
@@ -153,7 +156,7 @@ def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
             raise ValueError("the list of row groups fails its checksum")
         listing = msgspec.json.decode(text, type=_Listing)
-        check_format(path, listing.format, 1, 2, FORMAT, NEWEST_FORMAT)
+        check_format(path, listing.format, 1, 2, FORMAT, TYPED_FORMAT, NEWEST_FORMAT)
         groups = msgspec.json.decode(listing.groups, type=list[Group])
         columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
         chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)

@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 
 MAGIC = b"KRUN"
 FORMAT = 1
+SHELF_FORMAT = 2
+"""Format 1, with packed rows of views. It needs level 6."""
 LEAST_IDS = 2**18
 """Fewer stay in memory, and go into a later run."""
 
@@ -56,12 +58,13 @@ def write_run(
     generations: range,
     counted_from: int,
     schedule: Schedule,
+    packs_views: bool = True,
 ) -> RunRef | None:
     """The fold must be at the end of the positions (after, through], and its counts right from that minute on."""
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
     name, path = store.new(partition, RUN_SUFFIX)
-    table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
+    table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=not packs_views)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
         with FrameWriter(path) as file:
@@ -70,10 +73,11 @@ def write_run(
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]
             epochs = number_ranges(schedule, counted_from, end)
-            shelf = [(minute, file.write(part)) for minute, part in tallies.shelf.export(counted_from)]
+            parts = tallies.shelf.export(counted_from) if packs_views else ()
+            shelf = [(minute, file.write(part)) for minute, part in parts]
             counts = file.write(pack(table))
             header = _Header(contents.width, file.write(offsets.tobytes()), pieces, counts, epochs, shelf)
-            file.finish(msgspec.msgpack.encode(header), MAGIC, FORMAT)
+            file.finish(msgspec.msgpack.encode(header), MAGIC, SHELF_FORMAT if shelf else FORMAT)
         extent = contents.ids, contents.start, contents.end
         ref = store.seal(name, "index", *extent, first=positions[0] + 1, last=positions[1])
     except OSError:
@@ -146,4 +150,4 @@ def _do_without(path: Path, cause: Exception) -> None:
 
 
 def _header(file: FrameReader) -> _Header:
-    return msgspec.msgpack.decode(file.header(MAGIC, FORMAT), type=_Header)
+    return msgspec.msgpack.decode(file.header(MAGIC, FORMAT, SHELF_FORMAT), type=_Header)

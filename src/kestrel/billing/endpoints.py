@@ -83,8 +83,8 @@ async def _write_rates(
     """Large bodies are passed on one at a time. Copying several in one turn would hold up the loop."""
     advertiser, by = request.advertiser, await author_of(node.view, request)
     partition, edits = _partition_of(node, advertiser), request.method == "PATCH"
-    if node.view.level < levels.NEWEST and _TYPE_PRICES.search(request.body):  # The leader may not know of them.
-        levels.require(node.view.level, "a price for a type")
+    if node.view.level < 5 and _TYPE_PRICES.search(request.body):  # The leader may not know of them.
+        levels.require(node.view.level, "a price for a type", 5)
     # A second copy would meet the version that the first has made, and 412 promises that nothing was written.
     named = request.headers.get(VERSION_HEADER.lower(), "").strip()
     repeat, if_done = named in ("", IF_DONE), named == IF_DONE
@@ -119,7 +119,7 @@ async def _issue(node: Host, request: Request) -> Reply:
     order = request.json(InvoiceRequest)
     advertiser, period = check_name(str(order.advertiser), "advertiser"), order.period()
     partition, by = _partition_of(node, advertiser), None if order.dry_run else await author_of(node.view, request)
-    accepts = order.accept_missing and node.view.level >= levels.NEWEST  # Below that, nothing can be missing.
+    accepts = order.accept_missing and node.view.level >= 5  # Below that, nothing can be missing.
     issue = leader.Issue(partition, advertiser, period, order.dry_run, by, sees_authors(request), accepts)
     return await _ask(node, partition, issue)
 

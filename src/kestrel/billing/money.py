@@ -53,7 +53,7 @@ class Price(NamedTuple):
 class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     cpm: str | None = None
     cpc: str | None = None
-    prices: Annotated[dict[str, TypePrice], levels.NEW] = {}
+    prices: Annotated[dict[str, TypePrice], levels.SINCE_5] = {}
     """An entry replaces the default one for its type."""
 
     def named(self) -> Iterator[tuple[str, str]]:
@@ -81,7 +81,7 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
     cpm: str = "0"
     cpc: str = "0"
     campaigns: dict[str, CampaignRates] = {}
-    prices: Annotated[dict[str, TypePrice] | UnsetType, levels.NEW] = UNSET
+    prices: Annotated[dict[str, TypePrice] | UnsetType, levels.SINCE_5] = UNSET
 
     def check(self) -> None:
         check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices or {}), self.campaigns)
@@ -122,7 +122,7 @@ def _check_prices(prices: CampaignRates, whose: str) -> None:
 def check_types(rates: Rates, level: int, known: Collection[str]) -> None:
     """A misspelt type would be free, and nobody would notice before the invoice."""
     if priced := rates.priced_types():
-        levels.require(level, "a price for a type")
+        levels.require(level, "a price for a type", 5)
     if unknown := priced.difference(known):
         raise Invalid(f"the prices name the type {min(unknown)!r}, and this cluster has only {', '.join(known)}")
 

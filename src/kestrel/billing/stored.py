@@ -4,8 +4,8 @@ from typing import TypeVar
 
 import msgspec
 
-from kestrel.archive.trimmed import trimmed
 from kestrel.errors import Damaged
+from kestrel.levels import trimmed
 
 T = TypeVar("T")
 

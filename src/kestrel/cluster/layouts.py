@@ -4,6 +4,7 @@ Only the partition's log decides. Its leader publishes the layout, for the coord
 """
 
 from collections.abc import Mapping
+from typing import Annotated
 
 import msgspec
 from msgspec import Struct
@@ -26,7 +27,7 @@ class Layout(Struct, frozen=True):
     serials: int = 0
     """The highest that has been used."""
     draining: bool = False
-    retiring: tuple[tuple[int, ...], ...] = ()
+    retiring: Annotated[tuple[tuple[int, ...], ...], levels.NEW] = ()
     """The earlier sets of stripes whose events are not all archived yet, oldest first."""
 
     @property
@@ -50,7 +51,7 @@ class Wish(Struct, frozen=True):
     by_operator: bool = False
 
 
-@levels.new
+@levels.since_5
 @topic(0x4C9E03F6)
 class AskLayout(Struct, frozen=True):
     """For the home's leader, so that gateways find new stripes even while the metadata store is down."""

@@ -63,10 +63,10 @@ class Cluster(Struct, frozen=True):
     """Clusters that were created before release 0.4.0 have none."""
     created: int = 0
     """In epoch seconds. 0 if that was before release 0.4.0."""
-    level: Annotated[int, levels.NEW] = levels.PREVIOUS
-    first_level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    first_level: Annotated[int, levels.SINCE_5] = levels.OLDEST
     """The level that it was created at, and so that of each log's first entry."""
-    upgraded: Annotated[int, levels.NEW] = 0
+    upgraded: Annotated[int, levels.SINCE_5] = 0
     """When its last upgrade was finished, in epoch milliseconds."""
 
     @property
@@ -101,11 +101,11 @@ class Member(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def level(self) -> int:
-        return int(self.run.split()[1]) if " " in self.run else levels.PREVIOUS
+        return int(self.run.split()[1]) if " " in self.run else levels.OLDEST
 
     @property
     def release(self) -> str:
-        return self.run.split()[2] if " " in self.run else levels.RELEASES[levels.PREVIOUS]
+        return self.run.split()[2] if " " in self.run else levels.RELEASES[levels.OLDEST]
 
 
 class CoordinatorTerm(Struct, frozen=True):

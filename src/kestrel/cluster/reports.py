@@ -124,10 +124,10 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     slow: str = ""
     """What is slower on its machine than on others: "network", "disk" or "processor"."""
     alarms: tuple[str, ...] = ()
-    release: Annotated[str, levels.NEW] = levels.RELEASES[levels.PREVIOUS]
-    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    release: Annotated[str, levels.SINCE_5] = levels.RELEASES[levels.OLDEST]
+    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
     """The level that it has reached, with all the partitions that it leads."""
-    nearest_zone_ms: Annotated[int, levels.NEW] = 0
+    nearest_zone_ms: Annotated[int, levels.SINCE_5] = 0
     """Its usual round trip to the nearest other zone. 0 if it knows none."""
     has_room: Annotated[bool, levels.NEW] = False
     """Its loop and its cores could take more work."""

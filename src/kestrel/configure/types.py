@@ -26,7 +26,7 @@ WAIT_S = 5.0
 _LOOK_EVERY_S = 0.02
 
 
-@levels.new
+@levels.since_5
 @topic(0x5D1C7A92)
 class AwaitTypes(Struct, frozen=True):
     """Answered once the node takes events of these types."""
@@ -47,7 +47,7 @@ async def _get(node: Host, request: Request) -> Response:
 def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[str, ...]:
     """The added types, once those names are among them. To name one again changes nothing."""
     if names:
-        levels.require(level, "adding a type of event")
+        levels.require(level, "adding a type of event", 5)
     for name in names:
         if not TYPE_NAME.fullmatch(name):
             raise Invalid(

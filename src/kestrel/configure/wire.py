@@ -36,7 +36,7 @@ class Made(Struct, frozen=True, omit_defaults=True):
     by: Author | None
     before: Durations
     after: Durations
-    added_types: Annotated[list[str], levels.NEW] = []
+    added_types: Annotated[list[str], levels.SINCE_5] = []
 
 
 class Loss(Struct, frozen=True):

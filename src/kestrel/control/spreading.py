@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from kestrel import levels
 from kestrel.cluster import layouts
 from kestrel.cluster.layouts import Wish
 from kestrel.cluster.reports import PartitionReport
@@ -152,7 +151,7 @@ class Spreader:
     def wishes(self, hosts: Sequence[Host], now: float) -> dict[int, Wish]:
         """New numbers of stripes, for the partitions whose number no operator has chosen."""
         view, records, changes = self._view, self._roster.records, {}
-        if view.level < levels.NEWEST:
+        if view.level < 5:
             return {}
         fit = [records[host.name].report for host in hosts if not host.retired and host.condition <= Condition.SUSPECT]
         refused = Counter[int]()

@@ -16,7 +16,7 @@ from kestrel.meta import codec
 from kestrel.meta.store import MAX_KEYS_IN_COMMIT
 from kestrel.times import now_ms
 
-_OLD, _NEW = levels.RELEASES[levels.PREVIOUS], levels.RELEASES[levels.NEWEST]
+*_OLD, _NEW = levels.RELEASES.values()
 _NAMED = 5
 _FINISH = "`kestrel cluster finish-upgrade`"
 
@@ -33,7 +33,7 @@ async def _finish(node: Host, request: Request) -> Response:
         revisions, status = await _members(view), await node.control.status(all_nodes=True)
         # A node that started while the store took no writes kept its former record, so its own report counts too.
         old = {member.name for member in revisions if member.level < levels.NEWEST}
-        if old := old | {each.name for each in status.nodes if each.release == _OLD}:
+        if old := old | {each.name for each in status.nodes if each.release in _OLD}:
             raise Conflict(
                 f"the upgrade can't be finished, because {_some(old)} last ran a release before {_NEW}. "
                 f"Start {_NEW} there, or forget nodes that won't return with `kestrel cluster remove`"
@@ -63,15 +63,15 @@ def _problem(status: Status) -> Problem | None:
         behind = status.below_level()
         what = f"{_some(behind)} must still reach level {status.level}"
         return Problem("notice", "upgrade", what, "They need the metadata store for that.") if behind else None
-    if old := {each.name for each in status.nodes if each.release == _OLD}:
+    if old := {each.name for each in status.nodes if each.release in _OLD}:
         action = f"Upgrade the rest, one machine at a time, and then run {_FINISH}."
         return Problem("notice", "upgrade", f"not finished: {_some(old)} last ran a release before {_NEW}", action)
-    action = f"Run {_FINISH}. After that, no node can go back to {_OLD}."
+    action = f"Run {_FINISH}. After that, no node can go back to an earlier release."
     return Problem("notice", "upgrade", f"not finished, so the features of {_NEW} are off", action)
 
 
 async def _with_releases(view: ClusterView, status: Status) -> Status:
-    """A coordinator of the previous level lists none."""
+    """A coordinator of release 0.4.0 lists none."""
     releases = {name: member.release for name, member in view.directory.watched.items()}
     if not view.meta.problem:
         with contextlib.suppress(Unavailable, Damaged):

@@ -92,7 +92,7 @@ class Router:
         self,
         partitions: int,
         added_types: Callable[[], Sequence[str]] = tuple,
-        level: Callable[[], int] = lambda: levels.PREVIOUS,
+        level: Callable[[], int] = lambda: levels.OLDEST,
     ) -> None:
         """`added_types` is asked before each body, and should return the same object for as long as they hold."""
         self._added_types, self._added = added_types, list[str]()

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import asyncio
 
+from msgspec.structs import replace
+
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
 from kestrel.counting.epoch import Epoch
@@ -199,6 +201,7 @@ async def _switch(node: Host, partition: Partition, replay: Replay, has_notice: 
                 seen = {block.name for block in view[0]}
                 later = [block for block in later if block.name not in seen]
                 restated = await node.workers.run("step", restate_with_later, totals, later, *view[1:])
+                restated = restated if timeline.level >= 6 else replace(restated, types={})
                 changed = tuple(restated.counts) if has_notice else ()
                 return await partition.propose(Switch(number, changed, restated, needs_lists=True))
     finally:

@@ -19,7 +19,7 @@ _NOT_SUMMED = (*_NOT_IN_VIEWS, "type", "advertiser", "campaign", "publisher", "s
 def check_measures(sums: Sums, views: Views, types: Sequence[str], level: int) -> None:
     """`types` are all those of the cluster."""
     if sums or views:
-        levels.require(level, "a sum or a view")
+        levels.require(level, "a sum or a view", 5)
     for name, field in sums.items():
         if name not in types:
             raise Invalid(

@@ -16,7 +16,7 @@ def digest_of(request: Request, level: int) -> str:
     """What all copies of the request share, or nothing if it has no key. Orders store this: never change it."""
     if not (key := request.headers.get("idempotency-key")):
         return ""
-    levels.require(level, "the header Idempotency-Key")
+    levels.require(level, "the header Idempotency-Key", 5)
     digest = xxh3_128(f"{key}\n".encode())
     digest.update(request.body)
     return digest.hexdigest()

@@ -59,7 +59,7 @@ async def count_at_holders(
     """The shares that are left out are for the task itself to read. It also meets and reports any lasting error."""
     after, through, start, end = scope
     # Giving up a custom rule exempts the records of all shares, and an identity may join any two ids.
-    if epoch.needs_screening() or own_ranges([(0, epoch)], start, end):
+    if node.view.level < 6 or epoch.needs_screening() or own_ranges([(0, epoch)], start, end):
         return []
     read: dict[Share, list[FileRef]] = defaultdict(list)
     for file in files:

@@ -36,8 +36,8 @@ def install(node: Host) -> None:
 
 async def _get(node: Host, request: Request) -> Response:
     partition = partition_of(request.advertiser, node.view.settings.partitions)
-    may_have_any = node.view.level >= levels.NEWEST
-    found = (await node.leaders.call(partition, AskViews(partition), Views)).stretches if may_have_any else []
+    levels.require(node.view.level, "listing views")
+    found = (await node.leaders.call(partition, AskViews(partition), Views)).stretches
     return json_response({"views": [*map(_describe, found)]})
 
 

@@ -18,8 +18,8 @@ DECODED_EVENTS = 100_000
 
 
 class StripeState(State):
-    def __init__(self, settings: Settings, snapshot: Snapshot | None) -> None:
-        super().__init__(settings, snapshot)
+    def __init__(self, settings: Settings, snapshot: Snapshot | None, first_level: int) -> None:
+        super().__init__(settings, snapshot, max(first_level, 5))
         self.following = self.timeline.following = self.timeline.following or Following()
         self.refolded = 0
         """The home's `Timeline.refolded` when this fold was built."""

@@ -57,6 +57,23 @@ class Sum:
         self._recent = Counter()
         self._merged_bytes = self._bytes()
 
+    @classmethod
+    def restore(cls, exported: bytes, level: int) -> Sum:
+        if not exported:
+            return cls()
+        if level < 6:
+            return cls([Piece.of(packing.unpack(exported))])
+        return cls(msgspec.msgpack.decode(exported, type=list[Piece]))
+
+    def export(self, level: int) -> bytes:
+        """For a checkpoint. Below level 6, that has one packed table."""
+        if level >= 6:
+            return msgspec.msgpack.encode(pieces) if (pieces := self.whole()) else b""
+        total = Counter()
+        for piece in self.whole():
+            total.load(piece.rows())
+        return packing.export(total)
+
     @property
     def needs_merging(self) -> bool:
         return self._bytes() > 2 * self._merged_bytes + UNMERGED_BYTES
@@ -117,13 +134,10 @@ class StripedCounts:
         """Takes the counts out of a timeline that has just been read from a checkpoint."""
         self._timeline = timeline
         exported, timeline.striped_counts = timeline.striped_counts, (b"", b"")
-        self.current, self.pending = (
-            Sum(msgspec.msgpack.decode(each, type=list[Piece]) if each else ()) for each in exported
-        )
+        self.current, self.pending = (Sum.restore(each, timeline.level) for each in exported)
 
     def export(self) -> tuple[bytes, bytes]:
-        current, pending = self.current.whole(), self.pending.whole()
-        return msgspec.msgpack.encode(current) if current else b"", msgspec.msgpack.encode(pending) if pending else b""
+        return self.current.export(self._timeline.level), self.pending.export(self._timeline.level)
 
     def is_followed_by(self, counter: Counter) -> bool:
         """A sum that begins again from nothing has no followers."""

@@ -57,7 +57,7 @@ class Briefing(Struct, frozen=True):
     has_old_secrets: bool = False
     """The node has had no time to look for a newer one."""
     with_metrics: bool = False
-    level: int = levels.PREVIOUS
+    level: int = levels.OLDEST
     strain: float = 0.0
 
 

@@ -46,7 +46,7 @@ class Context(NamedTuple):
     logs: Callable[[], Logs | None] = lambda: None
     take_refused: Callable[[PartitionBatch, Result], bool] = lambda batch, result: False
     """Says whether the batch has met a resize, and goes on to other logs."""
-    level: Callable[[], int] = lambda: levels.PREVIOUS
+    level: Callable[[], int] = lambda: levels.OLDEST
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
 
 

@@ -99,9 +99,9 @@ class Fenced(_Message, frozen=True):
     has_remnant: bool = False
     """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
     # The last two are sent at any level. Release 0.4.0 ignores them, and so waits in more cases.
-    acknowledged: Annotated[int | None, levels.NEW] = None
+    acknowledged: Annotated[int | None, levels.SINCE_5] = None
     """Its machine remembers that the voter's run has ended, and acknowledged no more than this in the route's term."""
-    last_time: Annotated[int, levels.NEW] = 0
+    last_time: Annotated[int, levels.SINCE_5] = 0
     """The log time at `last`, for status."""
 
 

@@ -5,10 +5,16 @@ from typing import Any
 
 import msgspec
 
+from kestrel import levels
 from kestrel.errors import KestrelError, Unavailable, Unreachable
 from kestrel.net.frames import Malformed
 
 encode = msgspec.msgpack.Encoder().encode
+
+
+def for_peer(message: object, level: int) -> object:
+    """An earlier release refuses some fields that it doesn't know, even at their defaults."""
+    return levels.trimmed(message, level) if level < levels.NEWEST else message
 
 
 @cache

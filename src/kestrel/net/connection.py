@@ -157,7 +157,7 @@ class Connection(asyncio.Protocol):
 
     def send(self, message: object) -> None:
         """As a `Session`."""
-        self.write(Kind.MESSAGE, topic_of(type(message)), 0, codec.encode(message))
+        self.write(Kind.MESSAGE, topic_of(type(message)), 0, codec.encode(codec.for_peer(message, self.origin.level)))
 
     def abort(self) -> None:
         self.transport.abort()

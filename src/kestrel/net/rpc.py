@@ -256,7 +256,8 @@ class Network:
         self, connection: Accepted, frame: Frame, handler: Callable[[Any], Awaitable[Any]], request: object
     ) -> None:
         try:
-            connection.write(Kind.REPLY, frame.topic, frame.call, _encode(await handler(request)))
+            reply = codec.for_peer(await handler(request), connection.origin.level)
+            connection.write(Kind.REPLY, frame.topic, frame.call, _encode(reply))
         except Exception as error:
             connection.write(Kind.ERROR, frame.topic, frame.call, codec.encode_error(self._explain(error, request)))
 

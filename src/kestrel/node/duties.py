@@ -43,7 +43,8 @@ Duty = Callable[["Node", "Partition"], Awaitable[bool]]
 async def lead(node: Node, partition: Partition) -> None:
     patience = Patience()
     try:
-        if is_stripe(partition.number):  # It only answers its home.
+        if is_stripe(partition.number):  # Otherwise it only answers its home.
+            await _reach_level(node, partition)
             await asyncio.Future()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_lead_stripes(node, partition))
@@ -56,8 +57,7 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "changing settings", follow_settings, 0.5))
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))
-            if partition.timeline.level < levels.NEWEST:
-                tasks.create_task(_repeat(node, partition, upgrading.DUTY, upgrading.log_level, upgrading.LOOK_EVERY_S))
+            tasks.create_task(_reach_level(node, partition))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
@@ -67,6 +67,11 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(partition.trouble.keep_running(REPLICATING, lambda: replicate(node, partition)))
     finally:
         node.workers.notify("step", forget_partition, partition.number)
+
+
+async def _reach_level(node: Node, partition: Partition) -> None:
+    if partition.timeline.level < levels.NEWEST:
+        await _repeat(node, partition, upgrading.DUTY, upgrading.log_level, upgrading.LOOK_EVERY_S)
 
 
 async def _lead_stripes(node: Node, partition: Partition) -> None:

@@ -548,7 +548,7 @@ class Partition:
     def _read_checkpoint(self) -> State:
         cluster, snapshot = self.node.view.cluster, self.log.snapshot()
         if is_stripe(self.number):
-            return StripeState(cluster.of_new_timeline(), snapshot)
+            return StripeState(cluster.of_new_timeline(), snapshot, cluster.first_level)
         return State(cluster.of_new_timeline(), snapshot, cluster.first_level)
 
     def _stop_folding(self) -> None:

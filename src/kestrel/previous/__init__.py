@@ -1,4 +1,4 @@
-"""Answers release 0.4.0's loaders and nodes until an upgrade is finished. The next release deletes this package."""
+"""Answers release 0.4.0's loaders and nodes until an upgrade is finished. It goes when level 4 does."""
 
 RETIRED = {
     "POST /v1/lookalikes": set(),

@@ -6,7 +6,6 @@ most errors, so each path gives the one that keeps both commands from sending th
 
 from functools import partial
 
-from kestrel import levels
 from kestrel.audit import rawlog
 from kestrel.errors import Conflict, Unavailable
 from kestrel.http.api import Access
@@ -30,13 +29,13 @@ def install(node: Host) -> None:
 
 
 async def _lookalikes(node: Host, request: Request) -> Reply:
-    if node.view.level < levels.NEWEST:
+    if node.view.level < 5:
         return await lookalikes.post(node, request)
     raise Conflict(_GONE)
 
 
 async def _saved_ids(node: Host, request: Request) -> Reply:
-    if node.view.level < levels.NEWEST:
+    if node.view.level < 5:
         return await savedids.post(node, request)
     # Only `consume` asks for a prefix, and it pauses at a 503.
     # At a 403, `import` ends and `consume` rejects the events.
@@ -44,7 +43,7 @@ async def _saved_ids(node: Host, request: Request) -> Reply:
 
 
 async def _uncleaned_name(node: Host, request: Request) -> Reply:
-    if node.view.level < levels.NEWEST:
+    if node.view.level < 5:
         return await uncleaned.get(node, request)
     # `consume` pauses at a 503. `import` ends at once if it is told to wait for longer than its --timeout.
     response = problem(Unavailable(_GONE))

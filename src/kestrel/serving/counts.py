@@ -54,7 +54,7 @@ class Counts(Struct, frozen=True):
     """Where `windows` goes on, if it is large."""
     tag: bytes = b""
     """Of all the windows, if a worker has worked it out."""
-    fields: Annotated[tuple[str, ...], levels.NEW] = ()
+    fields: Annotated[tuple[str, ...], levels.SINCE_5] = ()
     """Those of the view."""
 
 

@@ -168,7 +168,7 @@ class Reads:
     def _check_level(self, request: Request) -> None:
         """A leader of the previous level would ignore the view, and answer with campaigns."""
         if "view" in request.query:
-            levels.require(self._host.view.level, "reading a view")
+            levels.require(self._host.view.level, "reading a view", 5)
 
     def _open(self, stream: Stream, advertiser: str, top: Top | None, arrived: float) -> None:
         if stream.closed:

@@ -34,7 +34,7 @@ class ChooseTop(source.Read, frozen=True):
     campaign: str | None
     start: int
     count: int
-    view: Annotated[str, levels.NEW] = ""
+    view: Annotated[str, levels.SINCE_5] = ""
 
 
 class Chosen(Struct, frozen=True):

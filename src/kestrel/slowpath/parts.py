@@ -51,7 +51,7 @@ _AMENDED_RUNS = 64
 """For each advertiser. With more, its one range in `Cutover.amended` has to do."""
 
 
-@levels.new
+@levels.since_5
 @topic(0x5D1E7A30)
 class RunPart(Struct, frozen=True):
     step: Step
@@ -67,7 +67,7 @@ class PartDone(Struct, frozen=True):
     failure: Failure | None = None
 
 
-@levels.new
+@levels.since_5
 @topic(0x9B42C6E1)
 class CountShares(Struct, frozen=True):
     """Counts the archives of some shares. The other files only show which of their records are duplicates."""
@@ -86,7 +86,7 @@ class Counted(Struct, frozen=True):
     failure: Failure | None = None
 
 
-@levels.new
+@levels.since_5
 @topic(0x27F0B9D4)
 class SealPart(Struct, frozen=True):
     sealing: Sealing

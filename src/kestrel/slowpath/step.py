@@ -3,14 +3,16 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from kestrel import levels
 from kestrel.archive import index, packing
 from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.archive.layout import write_archive
@@ -105,11 +107,11 @@ class Step(Struct, frozen=True):
     stretches: tuple[Placed, ...] = ()
     may_lack_events: bool = False
     """The stripe is broken, so its log may have lost some of the stretches' events."""
-    striped_counts: tuple[bytes, ...] = ()
+    striped_counts: Annotated[tuple[bytes, ...], levels.NEW] = msgspec.field(default=(), name="counts_of_stripes")
     """For the home: what stripes have archived in the windows that close."""
-    loaded: Loaded = NOTHING
+    loaded: Annotated[Loaded, levels.NEW] = NOTHING
     """Inherited ids that the fast path had, which spare a new fold their archives."""
-    ends_era: bool = False
+    ends_era: Annotated[bool, levels.NEW] = False
     """The next step will have stripes' parts."""
 
     @property
@@ -265,6 +267,7 @@ class Sealing(Struct, frozen=True):
     schedule: Schedule
     """The step's."""
     share: Share | None = None
+    packs_views: Annotated[bool, levels.NEW] = False
 
 
 def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
@@ -273,7 +276,7 @@ def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
         return None
     state.fold.forget(job.closed_until)
     scope = (job.after, job.through), range(job.since, job.until), max(job.closed_until, state.outdated_until)
-    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule)) is None:
+    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule, job.packs_views)) is None:
         release_freed_memory()  # A busy partition's next step would only fault the same pages in again.
     return run and replace(run, file=replace(run.file, share=job.share))
 

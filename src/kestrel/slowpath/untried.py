@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.archive.scan import END_OF_LOG, Selection
 from kestrel.counting.epoch import IDENTITY, Exemption, Schedule
 from kestrel.counting.guarded import CAP, DefinitionFailed
@@ -17,7 +17,7 @@ from kestrel.slowpath.replay import screen_batches
 from kestrel.slowpath.tail import select_tail
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import ExemptLogged, Record, encode_record
+from kestrel.timeline.records import ExemptLogged, Record, readable
 from kestrel.timeline.timeline import Timeline
 
 Found = list[tuple[int, Exemption]]
@@ -52,7 +52,7 @@ def exempt(partition: Partition, found: Found) -> None:
 def append_unserved(partition: Partition, record: Record) -> None:
     """If this replica leads. Without a fast path, it can't `propose`."""
     if (leader := partition.replica.leader) and leader.accepting(now := partition.node.now()):
-        leader.append(now, leader.stamp(now), encode_record(record))
+        leader.append(now, leader.stamp(now), readable(record, partition.timeline.level))
         partition.node.replication.wake(partition)
 
 
@@ -60,7 +60,7 @@ def at_fault(timeline: Timeline, error: DefinitionFailed) -> Found:
     """The batch's records, under each epoch that calls the code on them. No exact count changes by that."""
     reach = timeline.settings.dedup_minutes if error.rule.endswith(IDENTITY) else 0
     plugin = error.rule.removesuffix(IDENTITY).removesuffix(CAP)
-    if error.rule.endswith(CAP) and timeline.level < levels.NEWEST:
+    if error.rule.endswith(CAP) and timeline.level < 5:
         return []
     found: Found = []
     for position, minute, advertiser in error.records:

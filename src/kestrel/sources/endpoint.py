@@ -24,13 +24,13 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 
-@levels.new
+@levels.since_5
 @topic(0x5D1C83A7)
 class ReadSource(Struct, frozen=True):
     name: str
 
 
-@levels.new
+@levels.since_5
 @topic(0xB2E9406F)
 class RecordSources(Struct, frozen=True):
     claim: bytes
@@ -52,7 +52,7 @@ class Keeper:
         self._turn = asyncio.Lock()
 
     async def get(self, request: Request) -> Response:
-        levels.require(self._node.view.level, "a named source")
+        levels.require(self._node.view.level, "a named source", 5)
         question = ReadSource(check_name(request.required("name")))
         return json_response(await serving.ask_leader(self._node, PARTITION, question, Answer))
 
@@ -62,7 +62,7 @@ class Keeper:
                 check_name(name)
             return RecordSources(msgpack.encode(claim))
 
-        levels.require(self._node.view.level, "a named source")
+        levels.require(self._node.view.level, "a named source", 5)
         order = await asyncio.to_thread(read_claim)
         return json_response({"recorded": await serving.ask_leader(self._node, PARTITION, order, bool)})
 
@@ -86,7 +86,7 @@ class Keeper:
 
     async def _confirmed(self) -> Partition:
         partition = await serving.confirmed(self._node, PARTITION)
-        if partition.timeline.level < levels.NEWEST:
+        if partition.timeline.level < 5:
             raise Unavailable(f"partition {PARTITION} has not yet logged the end of the upgrade; try again")
         return partition
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -24,12 +25,14 @@ PLAN_EVERY_S = 2.0
 SLOWEST_BYTES_PER_S = MIB
 
 
-@levels.new
+@levels.since_5
 @topic(0xB86D5F12)
 class Compact(Struct, frozen=True):
     stripe: int
     job: Job
     held_bytes: int
+    copies_later: Annotated[bool, levels.NEW] = False
+    """The home will send `CopyMerged`. Otherwise the answer's files have their copies already."""
 
 
 @levels.new
@@ -74,8 +77,10 @@ async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) 
     """The home learns the new files' names before they are copied, so that it tells no holder that they are garbage."""
     timeline = partition.timeline
     timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
-    request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)))
+    request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)), timeline.level >= 6)
     rewrite = await call_stripe(node, timeline, stripe, request, Rewrite, timeout_s)
+    if not request.copies_later:
+        return await partition.propose(rewrite)
     node.files.spreading |= (names := {file.name for file in rewrite.added})
     try:
         copying = CopyMerged(stripe, rewrite.added)
@@ -87,7 +92,10 @@ async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) 
 
 async def _compact(node: Host, request: Compact) -> Rewrite:
     node.leading(request.stripe)
-    return await run_compaction(node, request.job, request.held_bytes)
+    rewrite = await run_compaction(node, request.job, request.held_bytes)
+    if request.copies_later:
+        return rewrite
+    return replace(rewrite, added=await _copy(node, CopyMerged(request.stripe, rewrite.added)))
 
 
 async def _copy(node: Host, request: CopyMerged) -> tuple[FileRef, ...]:

@@ -20,7 +20,7 @@ from kestrel.slowpath.lost_files import fold_without
 from kestrel.slowpath.parts import all_of
 from kestrel.stripes import rules
 from kestrel.stripes.host import Host
-from kestrel.stripes.messages import AskStretch, Report, RulesVersion
+from kestrel.stripes.messages import STRETCH_BYTES, AskStretch, Report, RulesVersion
 from kestrel.stripes.survivors import is_survivor
 from kestrel.timeline.records import Announced, Gathered, Passed, Released
 from kestrel.timeline.stripes import Seat, Stamp, Stretch
@@ -40,8 +40,6 @@ REPEATED_BYTES = 4096
 """Rules of up to this size go with every question, so that a stripe's new leader has them at once."""
 REPEAT_AFTER_S, ANSWER_WITHIN_S = 1.0, 3.9
 """A question may be lost, or its answer slow to travel. So it is repeated while the earlier calls go on."""
-STRETCH_BYTES = 64 * MIB
-"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
 COUNTS_BYTES = 2 * MIB
 """Stretches are kept so short that a round's packed counts take about this much at most. Adding up a whole backlog
 with views would hold the loop until the leader was replaced, and then the next leader's too."""

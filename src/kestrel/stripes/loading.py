@@ -202,7 +202,8 @@ class Loader:
         node, job = self._node, request.division
         logs = layouts.read(node.view.documents, self._home).stripes or (self._home,)
         busy, name = set(map(node.leaders.leader_of, logs)), f"{job.file.name} {job.piece} "
-        if (keys := await self._ask(job.file.holders, busy, name, request, ANSWER_S)) is not None:
+        holders = job.file.holders if node.view.level >= 6 else ()
+        if (keys := await self._ask(holders, busy, name, request, ANSWER_S)) is not None:
             return keys
         return (await node.workers.run("ids", divide, job))[request.share]
 

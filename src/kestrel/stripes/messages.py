@@ -1,8 +1,11 @@
 """A home's question to a stripe in each round, and the answer."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
 from kestrel import levels
+from kestrel.limits import MIB
 from kestrel.slowpath.failures import Failure
 from kestrel.timeline.records import Released
 from kestrel.timeline.stripes import Barrier, Stretch, Stripe
@@ -10,8 +13,11 @@ from kestrel.topics import topic
 
 RulesVersion = tuple[int, int]
 
+STRETCH_BYTES = 64 * MIB
+"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
 
-@levels.new
+
+@levels.since_5
 @topic(0xE3A81C57)
 class AskStretch(Struct, frozen=True):
     round: tuple[int, int]
@@ -28,7 +34,7 @@ class AskStretch(Struct, frozen=True):
     """May be empty if the stripe's last answer was under that version."""
     released: Released | None
     """None if the stripe has logged it."""
-    most_bytes: int
+    most_bytes: Annotated[int, levels.NEW] = STRETCH_BYTES
     """Of the stretch's events, unless its first entry has more."""
 
 

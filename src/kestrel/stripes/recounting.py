@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from xxhash import xxh32_intdigest
 
+from kestrel import levels
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
 from kestrel.counting.guarded import DefinitionFailed
@@ -53,7 +54,7 @@ async def recount_stripes(node: Host, partition: Partition) -> bool:
             exempt(partition, at_fault(timeline, error))
         raise
     lowest = tally.hashed if start == tally.owed_from else 0
-    for piece, hashed in await node.workers.run("recount", cut_by_hash, counts, lowest):
+    for piece, hashed in await node.workers.run("recount", cut_by_hash, counts, lowest, timeline.level):
         record = Recounted(is_pending, tally, start + (not hashed), piece, hashed)
         if not await partition.propose(record):
             break
@@ -61,7 +62,9 @@ async def recount_stripes(node: Host, partition: Partition) -> bool:
     return True
 
 
-def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int) -> list[tuple[bytes, int]]:
+def cut_by_hash(
+    _: FileStore, counts: Sequence[bytes], lowest: int, level: int = levels.NEWEST
+) -> list[tuple[bytes, int]]:
     """A worker's job. Adds up a minute's counts, and cuts the rows whose names have that hash or a higher one.
 
     Each piece comes with the hash at which the next begins, or 0. So any leader can go on where another has stopped.
@@ -75,7 +78,7 @@ def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int) -> list[tupl
     hashes = np.fromiter(of_names, np.int64).take(names.indices.to_numpy())
     order = hashes.argsort(kind="stable")
     hashes = hashes.take(order)
-    inner = sorted({each for each in hashes[RECORD_ROWS::RECORD_ROWS].tolist() if each > lowest})
+    inner = sorted({each for each in hashes[RECORD_ROWS::RECORD_ROWS].tolist() if each > lowest and level >= 6})
     cuts = hashes.searchsorted([lowest, *inner, 2**32])
     pieces = (table.take(order[start:end]) for start, end in pairwise(cuts))
     packed = (packing.pack(packing.trim(piece)) if len(piece) else b"" for piece in pieces)

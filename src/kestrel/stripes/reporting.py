@@ -142,7 +142,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         barrier=request.barrier.position if request.is_announced and through >= limit else 0,
         lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
         broken=broken,
-        late_hours=state.late_hours(start.position, through),
+        late_hours=state.late_hours(start.position, through) if state.timeline.level >= 6 else (),
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)

@@ -8,7 +8,6 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster import layouts
 from kestrel.cluster.layouts import CheckSpreading, Layout
 from kestrel.counting.epoch import Epoch
@@ -62,7 +61,7 @@ class Resizer:
         """A duty."""
         timeline, spread, plan = partition.timeline, partition.timeline.spread, partition.timeline.spread.resize
         inheritance, self._inheritance = self._inheritance, None
-        if timeline.level < levels.NEWEST:
+        if timeline.level < 5:
             return False
         if forgotten := survivors.forgotten(partition, layouts.read(node.view.documents, partition.number)):
             if not (plan and plan.draining and plan.stripes == forgotten):
@@ -148,7 +147,8 @@ async def _open(
     spread, began = partition.timeline.spread, partition.node.now().monotonic
     partition.rounds.wanted.set()
     await partition.until(lambda: spread.has_stopped)
-    if plan.stripes and not any(survivors.is_unsound(partition, each) for each in spread.stripes):
+    are_sound = not any(survivors.is_unsound(partition, each) for each in spread.stripes)
+    if plan.stripes and are_sound and partition.timeline.retires_stripes:
         has_opened = is_wanted() and await partition.propose(Opened(plan.position))
     else:
         has_opened = await _open_after_a_step(partition, plan, inheritance, is_wanted)

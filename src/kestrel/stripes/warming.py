@@ -6,6 +6,7 @@ A planned stripe goes on asking, and follows the old logs until the home opens i
 import asyncio
 import math
 from functools import partial
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -40,7 +41,7 @@ HEAD_START_S = 1.0
 _TIMEOUT_S = 30.0
 
 
-@levels.new
+@levels.since_5
 @topic(0x71C4D2AB)
 class AskHistory(Struct, frozen=True):
     stripe: int
@@ -49,25 +50,37 @@ class AskHistory(Struct, frozen=True):
     released: int
     after: int = 0
     """It has the ids up to this position of the home."""
-    is_following: bool = False
-    """It has loaded the last answer, so this one may wait for news."""
     is_warm_leader: bool = False
     unfetchable: tuple[str, ...] = ()
+    is_following: Annotated[bool, levels.NEW] = False
+    """It has loaded the last answer, so this one may wait for news."""
+
+
+class Unarchived(Struct, frozen=True):
+    """The impressions that the earlier logs still hold."""
+
+    pieces: list[tails.Piece]
+    closed_until: int
+    opened: int | None
 
 
 class History(Struct, frozen=True):
     settings: Settings
     exact_until: int
-    closed_until: int
     refolded: int
     lineage: Lineage
     """Its `opened` is where the earlier logs' archived impressions end."""
     files: list[FileRef]
-    pieces: list[tails.Piece]
-    """Their later ones."""
-    opened: int | None
-    """Once the stripe is open, where they all end."""
+    is_open: bool
     is_draining: bool
+    unarchived: Annotated[Unarchived | None, levels.NEW] = None
+
+    @property
+    def opened(self) -> int | None:
+        """Once the stripe is open, where all impressions of the earlier logs end."""
+        if self.unarchived:
+            return self.unarchived.opened
+        return self.lineage.opened if self.is_open else None
 
 
 def install(node: Host) -> None:
@@ -95,7 +108,7 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
 def _known_until(partition: Partition) -> int:
     """How far planned stripes may load. What a broken stripe has not archived may yet turn out to be lost."""
     timeline = partition.timeline
-    if any(is_unsound(partition, each) for each in timeline.spread.stripes):
+    if not timeline.retires_stripes or any(is_unsound(partition, each) for each in timeline.spread.stripes):
         return timeline.archived
     return partition.state.last_events_by(timeline.position)
 
@@ -123,16 +136,16 @@ def _history(partition: Partition, request: AskHistory) -> History:
     if request.after < timeline.archived:
         recent = timeline.foldable(timeline.settings.dedup_start(exact_until))
         files = [file for file in recent if file.last > request.after and lineage.may_need(file)]
+    pieces = tails.pieces(partition, share, request.after, end)
     return History(
         timeline.settings,
         exact_until,
-        timeline.closed_until,
         timeline.refolded,
         replace(lineage, runs=()) if request.after else lineage,
         files,
-        tails.pieces(partition, share, request.after, end),
-        opened,
+        opened is not None,
         spread.is_draining,
+        Unarchived(pieces, timeline.closed_until, opened) if timeline.retires_stripes else None,
     )
 
 
@@ -160,13 +173,14 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
     try:
         while True:
             fold.ids.settings, began = history.settings, node.now().monotonic
-            scope = history.files, history.exact_until, history.lineage, history.pieces, history.closed_until
+            later = history.unarchived or Unarchived([], 0, None)
+            scope = history.files, history.exact_until, history.lineage, later.pieces, later.closed_until
             has_all = await loader.load(*scope)
             if has_all and history.opened is not None:
                 break
             took_s = node.now().monotonic - began
             is_warm = has_all and bool(partition.replica.leader) and not CUT_EVERY_S < took_s < PROGRESS * last_took_s
-            if not has_all:
+            if not (has_all and history.unarchived):  # A home of release 0.5.0 answers at once, also without news.
                 await asyncio.sleep(CUT_EVERY_S)
             last_took_s = took_s if has_all else math.inf
             history = await ask(replace(first, after=loader.through, is_following=True, is_warm_leader=is_warm))

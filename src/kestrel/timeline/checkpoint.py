@@ -1,6 +1,6 @@
 """A timeline as bytes, for the log's checkpoint and for backups.
 
-From level 5 on, `files` is left out. `days` has them instead, in compressed lists that are made and read one at a time.
+From level 6 on, `files` is left out. `days` has them instead, in compressed lists that are made and read one at a time.
 """
 
 from typing import Generic, TypeVar
@@ -26,14 +26,15 @@ class _Days(Struct):
 
 def encode_some(timeline: Prefix) -> bool:
     """Returns whether `encode` has little left to do. Only the days that have changed are encoded again."""
-    return timeline.table.summarise_some(pack if timeline.level >= levels.NEWEST else map_entries)
+    return timeline.table.summarise_some(pack if timeline.level >= 6 else map_entries)
 
 
 def encode(timeline: Prefix) -> bytes:
     others, table = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True)), timeline.table
     del others["files"]
-    if timeline.level >= levels.NEWEST:
+    if timeline.level >= 6:
         return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
+    others = {name: levels.trimmed(each, timeline.level) for name, each in others.items()}
     # The files come last, so that their megabytes are copied only once.
     head = msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), _MAP_32, len(table).to_bytes(4, "big")
     return b"".join([*head, *(day.summary(map_entries) for day in table.days())])
@@ -62,7 +63,7 @@ class Decoding(Generic[T]):
         if timeline.level < 4:
             timeline.unnamed = True
             mark_old_losses(timeline)
-        timeline.level = max(timeline.level, levels.PREVIOUS)
+        timeline.level = max(timeline.level, levels.OLDEST)
         return timeline
 
 

@@ -134,16 +134,16 @@ class Prefix(Struct):
     accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
-    upgraded: Annotated[int, levels.NEW] = 0
+    upgraded: Annotated[int, levels.SINCE_5] = 0
     """The log time at which a history that began at an earlier level reached the newest. Otherwise 0."""
-    sources: Annotated[dict[str, bytes], levels.NEW] = {}
+    sources: Annotated[dict[str, bytes], levels.SINCE_5] = {}
     """By name, what is remembered of the files whose ids an import has made. Only one partition has any."""
-    sources_changed: Annotated[int, levels.NEW] = 0
+    sources_changed: Annotated[int, levels.SINCE_5] = 0
     """The position of their last change."""
-    spread: Annotated[Spread, levels.NEW] = field(default_factory=Spread)
-    striped_counts: Annotated[tuple[bytes, bytes], levels.NEW] = b"", b""
+    spread: Annotated[Spread, levels.SINCE_5] = field(default_factory=Spread)
+    striped_counts: Annotated[tuple[bytes, bytes], levels.SINCE_5] = b"", b""
     """Only in a checkpoint: the counts of `spread.current` and `spread.pending`."""
-    following: Annotated[Following | None, levels.NEW] = None
+    following: Annotated[Following | None, levels.SINCE_5] = None
     """Set if this log is a stripe."""
     own_counts_floor: Annotated[int | None, levels.NEW] = None
     """Set once counts have a retention of their own."""
@@ -173,6 +173,11 @@ class Prefix(Struct):
     def has_striped_windows(self) -> bool:
         """Whether stripes may have events in windows that are not yet exact."""
         return bool(self.spread.stripes) or self.exact_until < self.spread.counted_until
+
+    @property
+    def retires_stripes(self) -> bool:
+        """Whether new stripes may open before the earlier logs' events are archived."""
+        return self.level >= 6
 
     @property
     def in_force(self) -> Epoch:

@@ -24,7 +24,7 @@ class _Record(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """A replica that meets an unknown field stops. If it ignored the field, its timeline would differ from others."""
 
 
-@levels.new
+@levels.since_5
 class Level(_Record, frozen=True):
     """The upgrade is finished. The entries after this one may use all that the level offers."""
 
@@ -56,7 +56,7 @@ class Cutover(_Record, frozen=True):
     """Those of its records."""
     amended_runs: dict[str, tuple[tuple[int, int], ...]] = {}
     """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
-    held_in_stripes: Annotated[dict[int, tuple[int, int]], levels.NEW] = {}
+    held_in_stripes: Annotated[dict[int, tuple[int, int]], levels.SINCE_5] = {}
     """For `Spread.held`."""
 
 
@@ -137,7 +137,7 @@ class Screened(_Record, frozen=True):
 
     epoch: int
     exempt: tuple[Exemption, ...] = ()
-    since: Annotated[int, levels.NEW] = 0
+    since: Annotated[int, levels.SINCE_5] = 0
     """`Spread.pending.since` when the trial began. That moves if a stripe reports events that it could not try."""
 
 
@@ -309,7 +309,7 @@ class Filed(Rewrite, frozen=True):
     """The position that it was computed at. None in the logs of earlier releases, which kept no uninvoiced counts."""
 
 
-@levels.new
+@levels.since_5
 class Sources(_Record, frozen=True):
     """Sets what is remembered of imported files, if none has changed since `seen`. An empty value forgets one."""
 
@@ -338,7 +338,7 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
-@levels.new
+@levels.since_5
 class Planned(_Record, frozen=True):
     """These new stripes are to take the partition's impressions. With none, its own log is."""
 
@@ -354,12 +354,12 @@ class Reclaimed(_Record, frozen=True):
     """A position from before the loss, which stands for their `Planned` record."""
 
 
-@levels.new
+@levels.since_5
 class Unplanned(_Record, frozen=True):
     """The present logs stay after all."""
 
 
-@levels.new
+@levels.since_5
 class Drained(_Record, frozen=True):
     """The present logs stop taking impressions: the home at once, and stripes at the next barrier."""
 
@@ -367,14 +367,14 @@ class Drained(_Record, frozen=True):
     """The position of the `Planned` record."""
 
 
-@levels.new
+@levels.since_5
 class Opened(_Record, frozen=True):
     """The planned logs take over. The others retire once their impressions are archived."""
 
     plan: int
 
 
-@levels.new
+@levels.since_5
 class Gathered(_Record, frozen=True):
     """The next stretch of each of `Spread.seats`. Its entry has a position for each event, and then one for itself."""
 
@@ -389,17 +389,17 @@ class Gathered(_Record, frozen=True):
     """The same under the pending epoch, if all stripes could screen and count under it."""
 
 
-@levels.new
+@levels.since_5
 class Announced(_Record, frozen=True):
     """A barrier begins, with the terms that are due at this record."""
 
 
-@levels.new
+@levels.since_5
 class Passed(_Record, frozen=True):
     """Every stripe has been gathered exactly to its copy of the barrier, so the barrier's windows close here."""
 
 
-@levels.new
+@levels.since_5
 class Recounted(_Record, frozen=True):
     """The counts that a tally lacked in the minutes before `until`, from the stripes' archives."""
 
@@ -407,25 +407,25 @@ class Recounted(_Record, frozen=True):
     tally: Tally
     until: int
     counts: bytes
-    hashed: int = 0
+    hashed: Annotated[int, levels.NEW] = 0
     """A minute of very many rows takes several records. This is the tally's next `hashed`."""
 
 
-@levels.new
+@levels.since_5
 class SealedStripes(_Record, frozen=True):
     """As `Sealed`, for some of the stripes."""
 
     runs: tuple[RunRef, ...]
 
 
-@levels.new
+@levels.since_5
 class Adopted(_Record, frozen=True):
     """In a stripe's log: the later entries are under this barrier."""
 
     barrier: Barrier
 
 
-@levels.new
+@levels.since_5
 class Released(_Record, frozen=True):
     """In a stripe's log: its home has archived the positions up to `through`, so the stripe may drop them."""
 
@@ -470,10 +470,10 @@ decode_record = msgspec.msgpack.Decoder(Record).decode
 
 def readable(record: Record, level: int = levels.NEWEST) -> bytes:
     """Encodes a record, and raises unless all replicas at that level can read it: it would stop them for good."""
-    if level < levels.NEWEST and not isinstance(record, Level) and (novelty := levels.novelty(record)):
+    if level < levels.NEWEST and not isinstance(record, Level) and (novelty := levels.novelty(record, level)):
         levels.require(level, f"logging {novelty}")
     try:
-        decode_record(payload := encode_record(record))
+        decode_record(payload := encode_record(levels.trimmed(record, level) if level < levels.NEWEST else record))
     except (msgspec.MsgspecError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise Invalid(f"the log can't hold this {type(record).__name__} record: {error}") from error
     return payload

@@ -43,7 +43,8 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
         size = max(len(record.counts) + len(record.pending or b""), *(each.size for each in stretches))
         ends = tuple((each.through, each.events) for each in stretches[-len(spread.stripes) :])
         late = sum(each.late for each in stretches)
-        spread.rounds.append(Round(timeline.position, spread.as_of, size, late, ends, late_hours_of(stretches)))
+        hours = late_hours_of(stretches) if timeline.level >= 6 else None
+        spread.rounds.append(Round(timeline.position, spread.as_of, size, late, ends, hours))
         if record.pending is None:
             recount_pending(timeline)
     spread.as_of = max(spread.as_of, record.as_of)
@@ -54,7 +55,7 @@ def _break(timeline: Prefix, seat: Seat) -> None:
     """Later stripes may have the ids of events that this one has lost, and would take their resends for duplicates."""
     for each in timeline.spread.seats():
         each.stripe.broken |= each.stripe is seat.stripe or each.era.opened >= seat.era.until
-    if timeline.spread.resize:
+    if timeline.spread.resize and timeline.retires_stripes:
         timeline.refolded = timeline.position
     recount_all(timeline)
 
@@ -189,10 +190,10 @@ def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
     spread, resize = timeline.spread, timeline.spread.resize
     if resize is None or resize.position != record.plan or not spread.has_stopped:
         return False
-    if resize.stripes and not any(each.broken for each in spread.stripes):
+    if timeline.retires_stripes and resize.stripes and not any(each.broken for each in spread.stripes):
         spread.retiring.append(Era(spread.stripes, spread.opened, timeline.position))
         spread.resize, spread.opened = None, timeline.position
-    elif spread.rounds or spread.retiring:
+    elif spread.rounds or spread.retiring or (timeline.deferred and not timeline.retires_stripes):
         return False
     else:
         if spread.stripes and not resize.stripes:  # The home's folds lack the stripes' ids.

@@ -14,8 +14,10 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
         raise Damaged(f"the log is at level {record.level}, which is unknown to this release; upgrade the node")
     if record.level <= timeline.level:
         return False
-    timeline.level, timeline.upgraded = record.level, timeline.time
-    settings = timeline.settings
+    before, timeline.level = timeline.level, record.level
+    if before >= 5:
+        return True
+    settings, timeline.upgraded = timeline.settings, timeline.time
     if record.salt and not settings.comparing_salt:
         # No record that has been logged so far lies within the dedup window of this minute.
         since = settings.first_unreached(timeline.time) + settings.dedup_minutes
