@@ -27,7 +27,7 @@ The tester's script then held in three runs of three: 802 to 810 events a second
 ## Test
 
 `tests/gateway/test_arrivals.py` and `test_listener.py` cover the deadline and the gate. The rest is
-`tests/gateway/storms.py`: 18,000 senders must all be served from 10 s after the spike. On a busy machine it passed
+`tests/known_bugs/test_111_timeout_storm.py`: 18,000 senders must all be served from 10 s after the spike. On a busy machine it passed
 two runs of three.
 
 ## Options and wrong guesses

@@ -1,6 +1,6 @@
 # Bug 115: a crowd of readers that connects at once slows live counting
 
-**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and is run by hand. What follows is older.
+**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and [runs on cores of its own](ci-runs.md). What follows is older.
 
 ## Who found it
 
@@ -25,7 +25,7 @@ usual time, oldest first. It then starts another serving process only once the o
 
 ## Test
 
-`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/gateway/storms.py` has the whole case, and is not strict.
+`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/gateway/test_storms.py` has the whole case, and is not strict.
 
 ## Options and wrong guesses
 

@@ -1,6 +1,6 @@
 # Bug 117: a sender's backlog delayed live senders on a busy machine
 
-**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and is run by hand. What follows is older.
+**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and [runs on cores of its own](ci-runs.md). What follows is older.
 
 ## Who found it
 
@@ -43,7 +43,7 @@ A refusal at that stage closes the connection, and is a problem rather than a li
 
 ## Still open
 
-After the second attempt at [bug 113](bug-113-late-refusals.md), `tests/gateway/storms.py` passed three runs of four on a busy
+After the second attempt at [bug 113](bug-113-late-refusals.md), `tests/gateway/test_storms.py` passed three runs of four on a busy
 machine. In the other, 4 of 40 requests were late. Those were not traced, for lack of time, and no further fix was tried.
 
 The latest measurements, and today's design, are in [floods](floods.md).

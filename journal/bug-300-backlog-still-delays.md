@@ -19,7 +19,7 @@ The test was put back, and [bug 117](bug-117-backlog-delays-live-senders.md) has
 
 ## Test
 
-`tests/gateway/storms.py`.
+`tests/gateway/test_storms.py`.
 
 ## Options and wrong guesses
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster import Cluster, Etcd
+from tests.cores import confine
 from tests.s3 import S3, Server, environment
 
 # A shell that starts the tests in the background ignores Ctrl-C, and the commands under test would inherit that.
@@ -21,6 +22,19 @@ for variable in [name for name in os.environ if name.startswith("AWS_")]:
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 _running: list[Cluster] = []
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "alone: overloads real nodes, so its limits hold only on cores of its own")
+
+
+@pytest.fixture(autouse=True)
+def _all_cores_afterwards(request: pytest.FixtureRequest) -> Iterator[None]:
+    cores = os.sched_getaffinity(0)
+    yield
+    if os.sched_getaffinity(0) != cores:
+        confine(os.getpid(), cores)
+        assert request.node.get_closest_marker("alone"), "a test that sets a core aside needs the mark `alone`"
 
 
 @contextlib.contextmanager

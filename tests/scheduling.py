@@ -1,13 +1,22 @@
 """A plugin that hands parallel workers the longest work first, so that they finish together. `scripts/test` loads it.
 
 A file goes to one worker whole, since its tests may share a cluster. See `journal/ci-time.md`.
+
+With `-m alone`, tests are handed out one by one, and no two workers share a core.
 """
 
+import os
 from collections import defaultdict
 
 import pytest
 from xdist.scheduler import LoadFileScheduling
 
+from tests.cores import confine
+
+CORES_PER_WORKER = 2
+"""A test that starts a cluster keeps about so many busy."""
+CORES_ALONE = 5
+"""One for the nodes, three for a flood, and one for the client that is timed."""
 PLANTED_BUGS = "tests/simulator/test_planted_bugs.py"
 """The longest file. Its tests share nothing, so they are handed out one by one."""
 SECONDS = {
@@ -65,9 +74,27 @@ def guess_seconds(test):
     return 0.1
 
 
+def runs_alone(config):
+    return config.option.markexpr == "alone"
+
+
 class Scheduler(LoadFileScheduling):
     def _split_scope(self, nodeid):
-        return unit_of(nodeid)
+        return nodeid if runs_alone(self.config) else unit_of(nodeid)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_xdist_auto_num_workers(config):
+    workers = len(os.sched_getaffinity(0)) // (CORES_ALONE if runs_alone(config) else CORES_PER_WORKER)
+    return workers if workers > 1 else 0
+
+
+def pytest_configure(config):
+    if hasattr(config, "workerinput") and runs_alone(config):
+        number, count = int(config.workerinput["workerid"].removeprefix("gw")), config.workerinput["workercount"]
+        cores = sorted(os.sched_getaffinity(0))
+        size = len(cores) // count
+        confine(os.getpid(), cores[number % count * size :][:size])
 
 
 def pytest_xdist_make_scheduler(config, log):

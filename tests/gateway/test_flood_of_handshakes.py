@@ -1,8 +1,12 @@
 """Under TLS, a flood of new connections delays none from another address."""
 
+import pytest
+
 from tests.gateway.harness import request
 from tests.known_bugs.clusters import secure
 from tests.known_bugs.floods import Flood, Gateways, on_one_core, post_events, unserved
+
+pytestmark = pytest.mark.alone
 
 
 async def test_a_light_sender_is_served_in_a_flood_of_handshakes(start_cluster, tmp_path):

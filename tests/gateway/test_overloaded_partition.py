@@ -16,8 +16,10 @@ import pytest
 from kestrel.bench import impairments
 from kestrel.names import partition_of
 from tests.cluster import event, wait_until
-from tests.cores import confine
+from tests.cores import confine, set_one_aside
 from tests.gateway.harness import request
+
+pytestmark = pytest.mark.alone
 
 PARTITIONS = 2
 WHALE, *NEIGHBOURS = [name for n in range(60) if partition_of(name := f"a{n}", PARTITIONS) == 0][:11]
@@ -109,7 +111,9 @@ async def test_the_advertiser_that_overloads_a_partition_is_refused_first(
         flood.sent.clear(), flood.failed.clear()
         await asyncio.sleep(5)
         shares = {name: flood.failed[name] / flood.sent[name] for name in flood.sent}
-    assert shares[WHALE] > 0.2 and max(shares[None], shares[ELSEWHERE]) < shares[WHALE] / 4
+    assert shares[WHALE] > 0.2 and max(shares[None], shares[ELSEWHERE]) < shares[WHALE] / 4, (
+        f"the shares that were refused, where {WHALE} overloads and None stands for its neighbours: {shares}"
+    )
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the gateway needs a core of its own")
@@ -117,9 +121,9 @@ async def test_windows_close_and_an_emptied_replica_catches_up_during_a_long_ove
     """The three replicas share one core, and the senders always have more."""
     minute, cluster = int(time.time()) // 60 - 3, start_cluster("--partitions", str(PARTITIONS))
     assert cluster.send([event("first", WHALE, time=minute * 60_000)]).status == 200
-    flood, (core, *others) = Flood(cluster, 400), os.sched_getaffinity(0)
+    flood, core = Flood(cluster, 400), set_one_aside()
     for node in range(4):
-        confine(cluster.pid(node), others if node == flood.gateway else {core})
+        confine(cluster.pid(node), os.sched_getaffinity(0) if node == flood.gateway else {core})
     query = {"advertiser": WHALE, "from": minute * 60_000, "to": (minute + 1) * 60_000}
     async with flood.running():
         await flood.until(lambda: flood.sent[WHALE] > 1_000_000, "a long log")

@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import itertools
 import json
-import os
 import pickle
 import resource
 import secrets
@@ -21,7 +20,7 @@ from typing import NamedTuple
 import uvloop
 
 from tests.cluster import event
-from tests.cores import confine
+from tests.cores import confine, set_one_aside
 from tests.gateway.harness import request
 
 NO_ANSWER = 0
@@ -76,9 +75,9 @@ class Gateways:
 
 def on_one_core(cluster, ca=None, rivals=()):
     """Confines the nodes, and any other processes that are to compete with them. Returns the gateways."""
-    cores = sorted(os.sched_getaffinity(0))
+    core = set_one_aside()
     for pid in *(node["pid"] for node in cluster.nodes), *(each.pid for each in rivals):
-        confine(pid, {cores[cluster.up.pid % len(cores)]})
+        confine(pid, {core})
     return Gateways([cluster.port + 10 * node for node in range(len(cluster.nodes))], ca)
 
 

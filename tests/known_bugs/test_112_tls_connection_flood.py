@@ -1,9 +1,13 @@
 """Under TLS, a flood of new connections delays others from its address."""
 
+import pytest
+
 from tests.gateway.harness import request
 from tests.known_bugs.clusters import secure
 from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events, unserved
+
+pytestmark = pytest.mark.alone
 
 
 @known_bug("before a handshake, only their addresses tell clients apart", strict=False)

@@ -1,7 +1,11 @@
 """Refusals come late."""
 
+import pytest
+
 from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events
+
+pytestmark = pytest.mark.alone
 
 
 @known_bug("a third of a core can barely refuse so many", strict=False)

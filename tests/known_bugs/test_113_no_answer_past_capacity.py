@@ -1,7 +1,11 @@
 """Past its capacity, a cluster falls behind instead of refusing."""
 
+import pytest
+
 from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events
+
+pytestmark = pytest.mark.alone
 
 
 @known_bug("excess events wait instead of being refused", strict=False)

@@ -11,6 +11,8 @@ from tests.gateway.harness import request
 from tests.known_bugs.floods import on_one_core
 from tests.serving.reading import MINUTE, save, this_minute
 
+pytestmark = pytest.mark.alone
+
 
 @pytest.mark.parametrize("differ", [False, True])
 async def test_each_long_read_gets_an_answer_or_a_refusal_within_ten_seconds(start_cluster, differ):

@@ -1,26 +1,16 @@
-"""Storms of new connections at three nodes on one core. Run `pytest tests/gateway/storms.py` on idle cores.
+"""Storms of new connections at three nodes on one core."""
 
-The suite leaves this file out, since other work on that core could take the time that these limits allow.
-"""
-
-import asyncio
 import subprocess
 import sys
+
+import pytest
 
 from tests.gateway.harness import request
 from tests.known_bugs.floods import Flood, on_one_core, post_events, unserved
 
+pytestmark = pytest.mark.alone
+
 SPINS = "import time\nend = time.monotonic() + 14\nwhile time.monotonic() < end: pass"
-
-
-async def test_saving_recovers_after_a_spike(start_cluster):
-    cluster = start_cluster()
-    gateways, one_event = on_one_core(cluster), post_events(cluster, 1)
-    with Flood([one_event], clients=18_000, phases=[(8, 16_000), (16, 800)]).at(gateways):
-        await asyncio.sleep(18)
-        outcomes = await gateways.probe(one_event, 3)
-    failed = [each for each in outcomes if each.status != 200 or each.seconds > 2]
-    assert not failed, f"from 10 s after the spike, {len(failed)} of 15 requests timed out or failed: {failed[:3]}"
 
 
 async def test_a_light_sender_is_served_while_a_crowd_of_readers_connects(start_cluster):
