@@ -62,6 +62,20 @@ def test_all_old_tokens_end_whatever_the_clocks_showed_and_stay_ended(start_clus
         expect(fourth, valid=[fourth.admin_token], ended=ended + valid)
 
 
+def test_the_callers_ancestors_end_and_so_do_the_other_tokens_that_they_issued(start_cluster, tmp_path):
+    old, backup = start_cluster(*FLAGS), tmp_path / "backup"
+    run(old, "backup", backup)
+    old.stop()
+    with successor(old, tmp_path / "new") as new:
+        parent, other = (issue(new, "admin", old.admin_token) for _ in range(2))
+        caller = issue(new, "admin", parent)
+        ended = [old.admin_token, parent, other, issue(new, "ingest", other), issue(new, "ingest", parent)]
+        valid = [caller, issue(new, "ingest", caller)]
+        result = command(new, caller, "restore", backup, END)
+        assert result.returncode == 0, result.stderr
+        expect(new, valid=[*valid, issue(new, "ingest", caller)], ended=ended)
+
+
 def test_the_marks_of_a_restore_by_0_4_0_keep_their_meaning():
     """It ended the tokens that were made from the secret before some second. Naming the cluster gets past that."""
     draw, cluster = random.Random(1), "c" * 16

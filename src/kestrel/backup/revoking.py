@@ -1,6 +1,6 @@
 """Which tokens a restore ends. It matters if the new cluster has the old secret, and so accepts the old signatures.
 
-The operator says whether the old tokens stay. Nothing that is read from another namespace changes that choice.
+The operator says whether the old tokens stay. Nothing that is read from another namespace ends them all.
 """
 
 from __future__ import annotations
@@ -55,15 +55,15 @@ async def check_request(begin: Begin) -> None:
 
 
 async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token) -> set[str]:
-    """Raises if the cluster accepts a secret that the backup calls retired, or if the caller's own token would end."""
-    if retired := node.keyring.secrets.keys() & begin.retired:
+    """Raises if the cluster accepts a secret that the old one retired, or if the caller's own token would end."""
+    if retired := node.keyring.secrets.keys() & {*begin.retired, *later.retired}:
         raise Conflict(
             f"this cluster accepts the secret {min(retired)}, which the backed-up one had retired. "
             "Retire it here too, as under 'Rotating the secret' in docs/deploy.md, and restore again"
         )
     revoked = await _with_offspring(node.view, [*begin.revoked, *later.revoked])
     if begin.end_tokens:
-        spared = {node.view.cluster.id, caller.root}
+        spared = {node.view.cluster.id} if caller.origin else {node.view.cluster.id, caller.id}
         ended = {begin.cluster, *spared_in(revoked), *spared_in(node.view.revoked)} - {"", *spared}
         revoked |= {*ALL_UNSPARED, *(SPARED + each for each in spared), *(ENDED + each for each in ended)}
     elif any(map(is_mark_of_restore, revoked)):
@@ -78,14 +78,25 @@ async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token)
 
 async def carry_out(view: ClusterView, begin: Begin, later: Later, revoked: set[str], caller: Token) -> None:
     await lineage.inherit(view.meta, begin.lineage | later.lineage)
-    await rotation.inherit(view, set(begin.retired))
+    await rotation.inherit(view, {*begin.retired, *later.retired})
     # These go first, so that no gateway refuses a spared token even for a moment.
     await view.revoke(*{SPARED + each for each in spared_in(revoked)} - view.revoked)
     await view.revoke(*revoked - view.revoked)
     # The ended tokens worked here until just now, and may have issued others. No more can follow: see `Register.add`.
     children = [each async for each in issued(view) if each.by == each.token.root]
     origins = {each.token.origin for each in children if _issuer_of(each).is_among(view.revoked)}
-    await view.revoke(*origins - {caller.origin_of_offspring(view.cluster.id)} - view.revoked)
+    own = caller.origin_of_offspring(view.cluster.id)
+    await view.revoke(*origins - {own} - view.revoked)
+    while own in origins and (relatives := await _valid_relatives(view, caller)):
+        await view.revoke(*relatives)  # Until now they could issue more.
+
+
+async def _valid_relatives(view: ClusterView, caller: Token) -> list[str]:
+    """The ids of the tokens that share the caller's origin, apart from itself and those that descend from it."""
+    family = [each.token async for each in issued(view) if each.token.origin == caller.origin]
+    return [
+        each.id for each in family if caller.id not in (each.id, *each.ancestors) and not each.is_among(view.revoked)
+    ]
 
 
 def _issuer_of(child: Issued) -> Token:
