@@ -104,6 +104,8 @@ class Partition:
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
         self._serving: Leader | None = None
+        self._served_through = 0, 0
+        """The term in which it last served, and where its log ended when it stopped."""
         self._duties: asyncio.Task[None] | None = None
         self._warming: asyncio.Task[None] | None = None
         self._warming_since = 0.0
@@ -279,6 +281,11 @@ class Partition:
             finally:
                 del self._conditions[waiter]
 
+    async def apply_written(self) -> None:
+        """Returns once the timeline shows every record that this leader has written so far."""
+        written = self.log.last
+        await self.until(lambda: self.state.position >= written)
+
     async def rest(self, seconds: float, until: Callable[[], bool]) -> None:
         """`until`, but for no longer than that."""
         with contextlib.suppress(TimeoutError):
@@ -359,8 +366,9 @@ class Partition:
         self._manage_fold(now, behind)
         fitness_before, replica.fitness = replica.fitness, self._fitness(now)
         leader = replica.leader
-        if leader and not self._serving and self.fold and not leader.stalled and self._applied_own_term():
+        if leader and not self._serving and self.fold and not leader.stalled and self._may_serve():
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
+            self._served_through = replica.route.term, 0
         if self._checks and leader:
             self._release_checks(leader)
         for waiter, condition in self._conditions.items():
@@ -403,8 +411,10 @@ class Partition:
         terms = Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
         return terms if timeline.spread.takes_impressions else terms._replace(takes_impressions=False)
 
-    def _applied_own_term(self) -> bool:
-        return self.state.position >= self.replica.route.start
+    def _may_serve(self) -> bool:
+        """A leader that stops serving forgets its records under way. So it waits for them, as a new one does."""
+        route = self.replica.route
+        return self.state.position >= route.start and (route.term, self.state.position) >= self._served_through
 
     def _folds_later(self, now: Now) -> bool:
         replica, size = self.replica, self.log.unarchived_bytes
@@ -453,7 +463,10 @@ class Partition:
         if outcome is None or isinstance(outcome, np.ndarray):
             if entry.events:
                 self.rate.add(entry.last + 1 - group[0].position, entry.time, now := self.node.now().monotonic)
-                if self.intake.bytes and self.fold:
+                following = self.timeline.following
+                if following and not following.accepting and entry.last == self.timeline.position:
+                    self._disown(entry)
+                elif self.intake.bytes and self.fold:
                     self.intake.folded(entry, outcome, began, now)
         else:
             for observer in list(self.observers):
@@ -469,6 +482,13 @@ class Partition:
             logger.error("partition %d: fast and exact counts differ at position %d", self.number, entry.position)
         if (waiter := self._proposals.pop(entry.position, None)) and not waiter.done():
             waiter.set_result(outcome is not None)
+
+    def _disown(self, entry: Entry) -> None:
+        """A stripe that has stopped may be deleted without another round, so these events must not be acknowledged."""
+        logger.error("log %d has events at position %d, after it stopped. This is a bug", self.number, entry.position)
+        if self.leading:
+            self.give_way("it wrote events after it had stopped taking them, and acknowledged none. This is a bug")
+            self._stop_serving()
 
     def _release_checks(self, leader: Leader) -> None:
         waiting = []
@@ -565,6 +585,7 @@ class Partition:
             return
         self._duties.cancel()
         self._duties.add_done_callback(self._duties_ended)
+        self._served_through = self._served_through[0], self.log.last
         self._serving = self._duties = self._changing = self._adopting = None
         self.intake.give_up()
         if isinstance(self.state, StripeState):  # If it led again, it would take all since for not yet gathered.

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
-from contextlib import AsyncExitStack
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,9 +17,10 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
-from kestrel.slowpath.parts import all_of, count_striped, join, protect, run_parts, seal_parts
+from kestrel.slowpath.parts import all_of, count_striped, join, run_parts, seal_parts
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step, run_step, seal_ids
+from kestrel.slowpath.unpublished import Unpublished
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
@@ -37,7 +37,7 @@ COMPACTION_MARGIN_BYTES = 4096 * MIB
 
 async def step(node: Host, partition: Partition, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
-    async with partition.stepping, AsyncExitStack() as until_published:
+    async with partition.stepping, Unpublished(node) as unpublished:
         bounds, timeline = partition.next_step(), partition.timeline
         if bounds is None:
             return False
@@ -56,7 +56,8 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             ends_era=bounds.through == timeline.spread.archiving.until,
         ).with_files(timeline)
         try:
-            cutover = await _archive(node, partition, job, patience, until_published)
+            cutover = await _archive(node, partition, job, patience, unpublished)
+            cutover = replace(cutover, files=await unpublished.confirm(cutover.files))
         except Damaged as error:
             node.replication.rejoin(partition, error)
             raise
@@ -75,29 +76,29 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
 
 
 async def _archive(
-    node: Host, partition: Partition, job: Step, patience: Patience, until_published: AsyncExitStack
+    node: Host, partition: Partition, job: Step, patience: Patience, unpublished: Unpublished
 ) -> Cutover:
     """The files of the result have their copies. The home's part runs beside the stripes', unless it needs theirs."""
 
     async def own_part(job: Step) -> list[Cutover]:
-        cutover = await _run_step(node, partition, job, patience)
+        cutover, route = await _run_step(node, partition, job, patience), partition.replica.route
         try:
             files = await _spread(node, partition, cutover.files, Urgency.NOW)
         except Damaged as error:  # The step would take it for damage to the log.
             raise Unavailable(str(error)) from error
-        protect(node, files, until_published)
+        unpublished.add(files, route)
         return [replace(cutover, files=files)]
 
     timeline = partition.timeline
     if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
         raise Unavailable("the next round has yet to tell the stripes that this log has lost records")
     if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
-        parts = await run_parts(node, timeline, job, until_published)
+        parts = await run_parts(node, timeline, job, unpublished)
         written = [file for part in parts for file in part.files]
         counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)
         (own,) = await own_part(replace(job, striped_counts=counts))
     elif timeline.spread.archiving.stripes:
-        parts, (own,) = await all_of([run_parts(node, timeline, job, until_published), own_part(job)])
+        parts, (own,) = await all_of([run_parts(node, timeline, job, unpublished), own_part(job)])
     else:
         parts, (own,) = [], await own_part(job)
     return join(own, parts)
@@ -138,8 +139,10 @@ async def compact_once(node: Host, partition: Partition) -> bool:
     if job is None:
         return False
     rewrite = await run_compaction(node, job, partition.timeline.table.size())
-    added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
-    return await partition.propose(replace(rewrite, added=added))
+    async with Unpublished(node) as unpublished:
+        unpublished.add(rewrite.added, partition.replica.route)
+        added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
+        return await partition.propose(replace(rewrite, added=await unpublished.confirm(added)))
 
 
 async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:

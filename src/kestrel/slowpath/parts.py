@@ -8,7 +8,7 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Iterable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 from weakref import WeakKeyDictionary
@@ -31,6 +31,7 @@ from kestrel.slowpath.host import Host
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Placed, Sealing, Step, run_step, seal_ids
 from kestrel.slowpath.subtotals import subtotal_archive
+from kestrel.slowpath.unpublished import Unpublished, route_of
 from kestrel.storage.store import FileStore, Unfetchable
 from kestrel.storage.wal import Located
 from kestrel.timeline.absences import joined
@@ -130,16 +131,17 @@ async def call_stripe(
         call.cancel()
 
 
-async def run_parts(node: Host, timeline: Timeline, step: Step, until_published: AsyncExitStack) -> list[Cutover]:
+async def run_parts(node: Host, timeline: Timeline, step: Step, unpublished: Unpublished) -> list[Cutover]:
     """`step` is the home's own part. The files of the results have their copies already."""
 
     async def run(request: RunPart) -> Cutover:
+        route = route_of(node, request.step.partition)
         done = await call_stripe(node, timeline, request.step.partition, request, PartDone)
         if done.failure:
             raise done.failure.error()
         if done.cutover is None:
             return await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
-        protect(node, done.cutover.files, until_published)
+        unpublished.add(done.cutover.files, route)
         if blocks := [file for file in done.cutover.files if file.kind == "block"]:
             with suppress(Unfetchable, TimeoutError):
                 await asyncio.wait_for(node.files.fetch(blocks), BLOCKS_S)
@@ -150,13 +152,6 @@ async def run_parts(node: Host, timeline: Timeline, step: Step, until_published:
         if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_by_dropping(stripe.gathered):
             raise Unavailable(f"log {stripe.number} is gone, and the next round has yet to note its events as lost")
     return await all_of(map(run, [_part(timeline, step, index) for index, _ in _standing(node, timeline)]))
-
-
-def protect(node: Host, files: Iterable[FileRef], until_published: AsyncExitStack) -> None:
-    """A part may wait long for the others. Until the stack is closed, no holder is told that its files are garbage."""
-    names = {file.name for file in files}
-    node.files.spreading.update(names)
-    until_published.callback(node.files.spreading.difference_update, names)
 
 
 def _standing(node: Host, timeline: Timeline) -> list[tuple[int, int]]:

@@ -15,6 +15,7 @@ from kestrel.partition.partition import Partition
 from kestrel.slowpath.compaction import Job, plan_for_stripes, worth_a_look
 from kestrel.slowpath.duties import run_compaction
 from kestrel.slowpath.parts import JOB_TIMEOUT_S, call_stripe
+from kestrel.slowpath.unpublished import Unpublished, route_of
 from kestrel.stripes.host import Host
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
@@ -78,16 +79,13 @@ async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) 
     timeline = partition.timeline
     timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
     request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)), timeline.level >= 6)
+    route = route_of(node, stripe)
     rewrite = await call_stripe(node, timeline, stripe, request, Rewrite, timeout_s)
-    if not request.copies_later:
-        return await partition.propose(rewrite)
-    node.files.spreading |= (names := {file.name for file in rewrite.added})
-    try:
-        copying = CopyMerged(stripe, rewrite.added)
-        added = await call_stripe(node, timeline, stripe, copying, tuple[FileRef, ...], timeout_s)
-        return await partition.propose(replace(rewrite, added=added))
-    finally:
-        node.files.spreading -= names
+    async with Unpublished(node) as unpublished:
+        unpublished.add(added := rewrite.added, route)
+        if request.copies_later:
+            added = await call_stripe(node, timeline, stripe, CopyMerged(stripe, added), tuple[FileRef, ...], timeout_s)
+        return await partition.propose(replace(rewrite, added=await unpublished.confirm(added)))
 
 
 async def _compact(node: Host, request: Compact) -> Rewrite:
