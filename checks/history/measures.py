@@ -41,17 +41,18 @@ class Measures:
     async def declare(self) -> None:
         """For the open windows, before the load. Under faults on a slow machine, an epoch can outlast the whole run.
 
-        A cluster that is being upgraded can't have any of this, and then these advertisers do nothing.
+        In a cluster that is being upgraded these advertisers do nothing: 0.4.0 has no sums, and 0.5.0 has bug 506.
         """
         calls = self._record.calls
-        if (await self._gateways.insist(calls, "GET", "/v1/status")).reply.get("level", 0) < 5:
+        if (await self._gateways.insist(calls, "GET", "/v1/status")).reply.get("level", 0) < 6:
             return
         while (await self._gateways.insist(calls, "POST", "/v1/settings", {"add_types": [ADDED]})).reply["unreached"]:
             await asyncio.sleep(0.5)
         self._operators.declaration = self._declaration
         await self._activate(None)
-        declaring = next(each for each in await self._operators.list_epochs() if each.get("views"))
-        self._views_from = milliseconds(declaring["from"])
+        for name in self._books.advertisers:
+            views = (await self._gateways.insist(calls, "GET", f"/v1/views?advertiser={name}")).reply["views"]
+            self._views_from = max(self._views_from, *(milliseconds(each["from"]) for each in views))
         self._is_declared = True
 
     async def replay(self) -> None:

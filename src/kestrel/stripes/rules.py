@@ -56,6 +56,7 @@ def extract(timeline: Timeline) -> bytes:
         schedule = between(schedule, start)
     replay = timeline.replay if timeline.replay and timeline.replay.epoch.needs_screening() else None
     rules = Timeline(timeline.settings, exact_until=start, archived=UNPLACED - 1, exempt=timeline.exempt)
+    rules.level = timeline.level
     return checkpoint.encode(replace(rules, schedule=list(schedule), pending=timeline.pending, replay=replay))
 
 
