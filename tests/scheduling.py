@@ -17,53 +17,68 @@ CORES_PER_WORKER = 2
 """A test that starts a cluster keeps about so many busy."""
 CORES_ALONE = 5
 """One for the nodes, three for a flood, and one for the client that is timed."""
-PLANTED_BUGS = "tests/simulator/test_planted_bugs.py"
-"""The longest file. Its tests share nothing, so they are handed out one by one."""
 SECONDS = {
+    "tests/node/test_failing_batches.py": 450,
     "tests/bucket/test_archive.py": 370,
-    "tests/simulator/test_open_windows.py": 290,
-    "tests/node/test_failing_batches.py": 280,
-    "tests/storage/test_failing_calls.py": 270,
-    f"{PLANTED_BUGS}::test_a_planted_bug_breaks_a_promise[believing_the_leaders_monotonic_clock]": 210,
+    "tests/simulator/test_open_windows.py": 230,
+    "tests/simulator/test_stripes.py": 230,
+    "tests/node/test_rules_through_outages.py": 210,
+    "tests/storage/test_failing_calls.py": 210,
     "tests/upgrade/test_under_traffic.py": 200,
-    "tests/history_check/test_short_run.py": 180,
-    "tests/node/test_wrong_clocks.py": 170,
-    f"{PLANTED_BUGS}::test_a_planted_bug_breaks_a_promise[a_deposed_leader_answering_reads]": 170,
-    "tests/billing/test_faults.py": 150,
+    "tests/measures/test_outlasting.py": 180,
+    "tests/bucket/test_copies_of_clusters.py": 150,
     "tests/loading/test_kafka.py": 150,
-    "tests/bench/test_command.py": 140,
-    "tests/simulator/test_simulator.py": 130,
-    "tests/simulator/test_stripes.py": 130,
-    "tests/control/test_live_changes.py": 120,
-    "tests/packaging/test_installing.py": 120,
+    "tests/history_check/test_short_run.py": 140,
+    "tests/node/test_other_clocks.py": 140,
+    "tests/bench/test_command.py": 130,
+    "tests/control/test_live_changes.py": 130,
+    "tests/packaging/test_installing.py": 130,
+    "tests/node/test_hanging_identities.py": 130,
+    "tests/billing/test_faults.py": 120,
     "tests/storage/test_disk_failures.py": 120,
+    "tests/compatibility/test_old_folders.py": 120,
+    "tests/node/test_wrong_clocks.py": 120,
     "tests/control/test_safe_to_go_on.py": 110,
-    "tests/billing/test_ledger.py": 110,
-    "tests/node/test_lost_lists.py": 110,
-    "tests/billing/test_spend.py": 100,
+    "tests/bucket/test_changed_objects.py": 110,
+    "tests/billing/test_overtaken_replay.py": 100,
     "tests/bucket/test_other_stores.py": 100,
-    "tests/backup/test_disasters.py": 100,
-    "tests/launch/test_manual.py": 90,
-    "tests/simulator/test_undo.py": 90,
-    "tests/cli/test_demo.py": 80,
-    "tests/meta/test_recovery.py": 80,
+    "tests/cli/test_demo.py": 100,
+    "tests/node/test_main_job.py": 100,
+    "tests/node/test_lost_lists.py": 90,
+    "tests/node/test_hanging_definitions.py": 90,
+    "tests/meta/test_recovery.py": 90,
+    "tests/simulator/test_simulator.py": 80,
+    "tests/simulator/test_planted_bugs.py": 80,
+    "tests/node/test_slowly_loading_rules.py": 80,
+    "tests/storage/test_leftovers.py": 70,
+    "tests/dashboard/test_advertisers.py": 70,
+    "tests/billing/test_spend.py": 70,
+    "tests/dashboard/test_operators.py": 70,
+    "tests/billing/test_ledger.py": 70,
+    "tests/gateway/test_slow_relay.py": 70,
     "tests/backup/test_faults.py": 70,
-    "tests/node/test_runs_on_a_cluster.py": 70,
-    "tests/serving/test_faults.py": 70,
-    "tests/simulator/test_second_crash.py": 70,
-    "tests/backup/test_long_histories.py": 60,
-    "tests/backup/test_updates.py": 60,
-    "tests/billing/test_redefined.py": 60,
-    "tests/node/test_strangers.py": 60,
-    "tests/node/test_main_job.py": 60,
-    "tests/simulator/test_rules.py": 60,
+    "tests/slowpath/test_against_recount.py": 60,
+    "tests/loading/test_kafka_losses.py": 60,
+    "tests/serving/test_paused_answers.py": 60,
+    "tests/node/test_runs_on_a_cluster.py": 60,
+    "tests/simulator/test_undo.py": 60,
+    "tests/dashboard/test_changes_under_the_page.py": 60,
+    "tests/node/test_drafts.py": 60,
+    "tests/cli/test_commands.py": 60,
+    "tests/serving/test_faults.py": 60,
+    "tests/storage/test_idle_log.py": 60,
+    "tests/launch/test_manual.py": 60,
+    "tests/node/test_lost_disks.py": 50,
+    "tests/node/test_workers.py": 50,
+    "tests/measures/test_cluster.py": 50,
+    "tests/billing/test_limits.py": 50,
+    "tests/simulator/test_rules.py": 50,
 }
 """Rough times of what takes a minute or more. A wrong or missing entry costs only time."""
 
 
-def unit_of(test_id):
-    file = test_id.partition("::")[0]
-    return test_id if file == PLANTED_BUGS else file
+def file_of(test_id):
+    return test_id.partition("::")[0]
 
 
 def guess_seconds(test):
@@ -80,7 +95,7 @@ def runs_alone(config):
 
 class Scheduler(LoadFileScheduling):
     def _split_scope(self, nodeid):
-        return nodeid if runs_alone(self.config) else unit_of(nodeid)
+        return nodeid if runs_alone(self.config) else file_of(nodeid)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -107,6 +122,6 @@ def pytest_collection_modifyitems(config, items):
     if hasattr(config, "workerinput"):
         units = defaultdict(list)
         for test in items:
-            units[unit_of(test.nodeid)].append(test)
+            units[file_of(test.nodeid)].append(test)
         order = sorted(units, key=lambda unit: -SECONDS.get(unit, sum(map(guess_seconds, units[unit]))))
         items[:] = [test for unit in order for test in units[unit]]
