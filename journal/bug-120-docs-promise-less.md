@@ -41,7 +41,7 @@ Partly. Each place was read again against the contract and the code.
 ## Test
 
 `tests/known_bugs/test_120_docs_promise_less.py`, expected to fail. It passes once the caveats of the open bugs have left the
-guarantees, and knows only their present wordings.
+guarantees, and knows only their present wordings. A rewording once hid two of them from it, so each caveat now has a strict mark of its own.
 
 ## Options and wrong guesses
 

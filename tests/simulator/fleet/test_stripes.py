@@ -26,7 +26,13 @@ from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
 
 
 async def resized(world, logs):
+    coordinator = None
+
     def is_resized(status):
+        nonlocal coordinator
+        states = {node.state for node in status.nodes if node.name in world.running()}
+        has_taken_over, coordinator = coordinator not in (None, status.coordinator), status.coordinator
+        assert states <= {"up", "starting"} or (has_taken_over and states <= {"up", "starting", "unknown"})
         return status.partitions[0].logs == logs and status.summary.partitions_available == 1
 
     return (await world.until(is_resized, f"the partition has {logs} logs", 20)).partitions[0]
