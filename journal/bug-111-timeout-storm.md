@@ -1,6 +1,6 @@
 # Bug 111: after a spike, senders that timed out and retried never got an answer again
 
-**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and is run by hand. What follows is older.
+**Status:** open. Its test once [passed 15 runs in 15](floods.md#bugs-111-115-and-117), but has [failed since](ci-runs.md): 6 of 15 requests were refused. What follows is older.
 
 ## Who found it
 
