@@ -40,5 +40,5 @@ def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_aft
     assert "format 5" in old_command(cluster, "backup", backup).stderr
     assert (backup / "manifest.json").read_bytes() == manifest
     run(cluster, "backup", backup)
-    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 4
+    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 5
     assert "newer Kestrel" in old_command(fallback, "restore", backup, "--check").stderr
