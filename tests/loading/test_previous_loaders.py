@@ -4,14 +4,21 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from tests.cluster import event, wait_until
 from tests.loading.test_kafka import brokers  # noqa: F401
 from tests.loading.test_sources import Importer
 from tests.serving.reading import ok, save
-from tests.upgrade.conftest import previous  # noqa: F401
+from tests.upgrade.conftest import install, previous  # noqa: F401
 from tests.upgrade.test_finishing import old_cluster, switch  # noqa: F401
 
 GONE = "no longer answers loaders of Kestrel 0.4.0"
+
+
+@pytest.fixture
+def earlier():
+    return install(4)
 
 
 def test_they_are_answered_until_it_is_finished(old_cluster, previous, brokers, tmp_path, monkeypatch, capsys):  # noqa: F811
