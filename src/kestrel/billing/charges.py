@@ -1,7 +1,7 @@
 """Prices a period's counts, and works out what is still due for a period that has been billed. Pure."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from decimal import Decimal
 
 from msgspec import Struct
@@ -18,6 +18,15 @@ Account = Sequence[tuple[Invoice, Charge]]
 LateEvents = Callable[[Period, int, Epochs], Mapping[str, int] | None]
 """By campaign, the events of a period that came after a position, without repeats. None if its records are gone, or
 if these epochs agree on duplicates, so that the counts say as much."""
+SumChanges = Callable[[str, Epochs, Epochs], Set[tuple[str | None, str | None]]]
+"""For a type, and a period's earlier and later epochs: the old and new field, wherever its minutes sum another."""
+
+
+class Since(Struct, frozen=True):
+    """What has happened to a period since it was billed, beyond what its counts show."""
+
+    late: LateEvents
+    sums: SumChanges
 
 
 class _Billed(Struct):
@@ -51,7 +60,7 @@ def price(parts: Mapping[int, Billable], tariff: Tariff, digits: int) -> tuple[L
     return tuple(line for campaign, traffic in campaigns for line in _lines(campaign, traffic, tariff, digits))
 
 
-def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, late: LateEvents | None = None) -> Charge:
+def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, since: Since | None = None) -> Charge:
     """Each amount is the campaign's rounded lines less all that was billed for it, so rounding never adds up."""
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
     due, restated, accepted = [], [], _accepted_missing(account)
@@ -66,7 +75,7 @@ def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, late: 
         at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
         # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
         recounted = more or (before.invoice.revision and at_old_prices != before.amount)
-        causes = _why_recounted(campaign, more.events, count, before, late) if recounted else []
+        causes = _why_recounted(campaign, more, count, before, since) if recounted else []
         if at_old_prices != amount or (more_missing and not causes):
             causes.append("rates")
         if causes:
@@ -84,11 +93,42 @@ Missing = Counter[tuple[str, str, Decimal]]
 
 
 def newly_missing(charge: Charge, account: Account) -> Missing:
-    """Those that the charge bills, and that the period's earlier charges did not."""
+    """At least so many of those that the charge bills were not billed by the period's earlier charges."""
     missing = _missing(charge.restated if account else charge.lines)
     for accepted in _accepted_missing(account).values():
         missing.subtract(accepted)
     return +missing
+
+
+def perhaps_newly_missing(charge: Charge, account: Account, sums: SumChanges, is_incomplete: bool) -> Missing:
+    """Those of an adjustment that may have taken the place of accepted ones, so that their number proves nothing."""
+    doubtful, restated = Missing(), _grouped(charge.restated)
+    if not (missing := +_missing(charge.restated)):
+        return doubtful
+    billed, due = _billed(account), {line.campaign: line for line in charge.lines}
+    earlier = {name: lines for _, each in account for name, lines in _grouped(each.restated or each.lines).items()}
+    for (campaign, name, of_sum), events in missing.items():
+        line, last = due[campaign], billed[campaign].charge if campaign in billed else account[0][1]
+        may_have_come, may_have_gone = "amendment" in line.causes, is_incomplete
+        if "epoch" in line.causes:
+            fields, before = sums(name, last.epochs, charge.epochs), _invalid_of(last)
+            may_have_come |= before is None or bool(before.get(campaign)) or line.usage.of_type(name).count > 0
+            may_have_come |= any(old for old, _ in fields)
+            may_have_gone |= charge.invalid is None or bool(charge.invalid.get(campaign)) or "amendment" in line.causes
+            may_have_gone |= any(new for _, new in fields)
+        if "rates" in line.causes:
+            may_have_come |= any((campaign, name, of_sum) not in _missing([each]) for each in earlier.get(campaign, ()))
+            may_have_gone |= any((campaign, name, of_sum) not in _missing([each]) for each in restated[campaign])
+        if may_have_come and may_have_gone:
+            doubtful[campaign, name, of_sum] = events
+    return doubtful
+
+
+def _grouped(lines: Iterable[Line]) -> dict[str, list[Line]]:
+    by_campaign = defaultdict(list)
+    for line in lines:
+        by_campaign[line.campaign].append(line)
+    return by_campaign
 
 
 def _missing(lines: Iterable[Line]) -> Missing:
@@ -124,25 +164,28 @@ def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Acco
     return tuple(lines)
 
 
-def _why_recounted(
-    campaign: str, more_valid: int, count: Count, billed: _Billed, late: LateEvents | None
-) -> list[Cause]:
+def _invalid_of(charge: Charge) -> Mapping[str, int] | None:
+    """Epoch 1 has no rules."""
+    return {} if all(epoch == 1 for _, _, epoch in charge.epochs) else charge.invalid
+
+
+def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, since: Since | None) -> list[Cause]:
     """Rules only change which of a campaign's events are valid. Late events change their number, and so does an epoch
-    with another idea of a duplicate."""
+    with another idea of a duplicate. An epoch that sums another field changes no number of events."""
     if count.epochs == (last := billed.charge).epochs:
         return ["amendment"]
-    # Epoch 1 has no rules.
-    before = {} if all(epoch == 1 for _, _, epoch in last.epochs) else last.invalid
-    if before is None or count.invalid is None:
+    if (before := _invalid_of(last)) is None or count.invalid is None:
         return ["epoch"]
-    if not (more := more_valid + count.invalid.get(campaign, 0) - before.get(campaign, 0)):
+    if not (more := change.events + count.invalid.get(campaign, 0) - before.get(campaign, 0)):
         return ["epoch"]
-    found = late(last.period, billed.invoice.position, (*last.epochs, *count.epochs)) if late else None
+    found = since.late(last.period, billed.invoice.position, (*last.epochs, *count.epochs)) if since else None
     if not (came := max(0, more) if found is None else found.get(campaign, 0)):
         return ["epoch"]
     # As many invalid events as before may be other ones, so only a campaign with none was surely left alone.
     is_left_alone = came == more and not count.invalid.get(campaign) and not before.get(campaign)
-    return ["amendment"] if is_left_alone else ["amendment", "epoch"]
+    summed = (name for usage in (billed.usage, change) for name, each in (usage.types or {}).items() if each.sum)
+    is_summed_anew = since and any(since.sums(name, last.epochs, count.epochs) for name in summed)
+    return ["amendment"] if is_left_alone and not is_summed_anew else ["amendment", "epoch"]
 
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:

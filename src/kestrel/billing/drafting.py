@@ -11,7 +11,7 @@ from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
-from kestrel.billing.late import duplicates_versions, late_events
+from kestrel.billing.late import duplicates_versions, late_events, sum_changes
 from kestrel.billing.money import RATES_KEY, NewRates, Rates, check_types
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
@@ -220,10 +220,11 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
     late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
-    drafts = ledger.draft(timeline, subject, tariff, issued, counts, late)
+    sums = sum_changes(store, timeline.schedule, job.shared)
+    drafts = ledger.draft(timeline, subject, tariff, issued, counts, charges.Since(late, sums))
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
-        ledger.check_nothing_missing(drafts.values(), issued.values())
+        ledger.check_nothing_missing(drafts.values(), issued.values(), sums)
     return drafts, False
 
 

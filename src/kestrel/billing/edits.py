@@ -16,7 +16,7 @@ from msgspec import UNSET, Meta, Struct, field, json
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing.money import PRICES, CampaignRates, Rates, TypePrice, check_terms
+from kestrel.billing.money import PRICES, TYPE_PRICES, CampaignRates, Rates, TypePrice, check_terms
 from kestrel.billing.tariff import Change, Field, Revision, Tariff
 from kestrel.errors import Invalid
 from kestrel.times import format_minute
@@ -83,6 +83,11 @@ class Editor:
                     confirms = self._confirmed(edits[minute], minute, names)
                 elif rates and rates == before:  # It ends an earlier edit of this request, at the stored prices.
                     confirms = [*changes - self._changed_at(minute)]
+                elif rates and not edits[minute].replaces:
+                    # A new entry doesn't show which of its prices were named, and which only kept.
+                    had = _prices(unedited).keys() if unedited else set()
+                    confirms = [each for each in _prices(edits[minute]) if each not in changes and each not in had]
+                    confirms = [each for each in confirms if each[1] not in PRICES]
             elif rates != before:
                 carried.append(format_minute(minute))
             if rates and (confirms or rates != before):
@@ -134,13 +139,16 @@ class Editor:
         free = Rates(currency, self._tz)
         if before and before.currency != currency:
             _require_every_price(edit, before, currency)
-        if edit.replaces or (before and before.currency != currency):
+        if edit.replaces:
             self._whole, self._held = _with(replace(free, campaigns=edit.campaigns), named), {}
+            return self._whole
+        if before and before.currency != currency:
+            self._whole, self._held = _with(replace(free, campaigns=before.campaigns), named), {}
             return self._whole
         if before is None and self._tariff and not named:
             return None
         self._held, self._currency = self._held | named, currency
-        return _with(before or free, named)
+        return _with(self._whole or self._stored(minute) or free, self._held)
 
     def _changed_at(self, start: int) -> set[Field]:
         """What changes there, or did when it was set: a price that was dated back to meet it doesn't void it."""
@@ -203,20 +211,37 @@ def _names_of(edit: RatesEdit) -> bytes:
 
 
 def _with(rates: Rates, prices: Mapping[Field, str]) -> Rates:
+    """A campaign's entry for a type replaces the default one, so a new entry begins as a copy of that."""
     campaigns, default = dict(rates.campaigns), CampaignRates(prices=rates.prices or {})
-    for (campaign, name), text in prices.items():
+    for (campaign, name), text in sorted(prices.items(), key=lambda price: price[0][0] is not None):
         if campaign is None:
             default = default.with_price(name, text)
         else:
-            campaigns[campaign] = campaigns.get(campaign, CampaignRates()).with_price(name, text)
+            own, kind = campaigns.get(campaign, CampaignRates()), name.rpartition(".")[0]
+            if kind in default.prices:
+                own = replace(own, prices={kind: default.prices[kind]} | own.prices)
+            campaigns[campaign] = own.with_price(name, text)
     cpm, cpc = default.cpm or rates.cpm, default.cpc or rates.cpc
     return replace(rates, cpm=cpm, cpc=cpc, campaigns=campaigns, prices=default.prices or UNSET)
+
+
+def _type_prices(rates: Rates, entries: set[tuple[str | None, str]]) -> dict[Field, str]:
+    """Those in effect for each owner and type, whether they are given, inherited or left out."""
+    prices: dict[Field, str] = {}
+    for owner, kind in entries:
+        own = rates.campaigns.get(owner or "", CampaignRates())
+        price = ((rates.prices or {}) | own.prices).get(kind, TypePrice())
+        prices |= {(owner, f"{kind}.{name}"): getattr(price, name) or "0" for name in TYPE_PRICES}
+    return prices
 
 
 def _differences(one: Rates, other: Rates) -> set[Field]:
     if one.campaigns == other.campaigns:
         one, other = replace(one, campaigns={}), replace(other, campaigns={})
     first, second = _prices(one), _prices(other)
+    entries = {(owner, name.rpartition(".")[0]) for owner, name in (*first, *second) if name not in PRICES}
+    first |= _type_prices(one, entries)
+    second |= _type_prices(other, entries)
     differences = {
         each
         for each, _ in first.items() ^ second.items()

@@ -1,4 +1,4 @@
-"""Counts the events that came for a period after it was billed, which tells an adjustment its causes. For a worker."""
+"""Finds the late events and new sums of a period that was billed, which give an adjustment its causes. For a worker."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -9,9 +9,10 @@ import pyarrow.compute as pc
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.scan import Selection
 from kestrel.billing.books import Epochs, Period, View, epoch_key
-from kestrel.billing.charges import LateEvents
+from kestrel.billing.charges import LateEvents, SumChanges
 from kestrel.billing.stored import decode
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.versions import duplicates_version
 from kestrel.errors import KestrelError
 from kestrel.storage.store import FileStore
@@ -62,3 +63,31 @@ def late_events(
         return found
 
     return count
+
+
+def sum_changes(store: FileStore, schedule: Schedule, shared: View) -> SumChanges:
+    """An epoch that is neither scheduled nor pinned may have summed anything, so it gets a field of its own."""
+    scheduled = {epoch.number: epoch for _, epoch in schedule}
+
+    @cache
+    def find(number: int) -> Epoch | None:
+        if number in scheduled:
+            return scheduled[number]
+        pinned = shared.get(store, epoch_key(number))
+        return decode(pinned, Epoch) if pinned else None
+
+    def schedule_of(name: str, epochs: Epochs) -> Schedule:
+        return [(start, find(number) or Epoch(number, sums={name: f"?{number}"})) for start, _, number in epochs]
+
+    @cache
+    def changes(name: str, earlier: Epochs, later: Epochs) -> set[tuple[str | None, str | None]]:
+        before, after = schedule_of(name, earlier), schedule_of(name, later)
+        return {
+            (old.sums.get(name), new.sums.get(name))
+            for first, until, _ in earlier
+            for start, end, old in piece_ranges(before, first, until)
+            for _, _, new in piece_ranges(after, start, end)
+            if old.sums.get(name) != new.sums.get(name)
+        }
+
+    return changes

@@ -122,7 +122,7 @@ def draft(
     tariff: Tariff,
     issued: Mapping[str, Invoice],
     counts: Mapping[Period, Count],
-    late: charges.LateEvents | None = None,
+    since: charges.Since | None = None,
 ) -> dict[str, Invoice]:
     """The invoices to issue, in order. The period's own is last, and the others only adjust: in other currencies, or
     because the adjustments are too many for one invoice.
@@ -137,7 +137,7 @@ def draft(
         name = invoice_id(subject.partition, subject.advertiser, *period)
         if issued[name].currency != currency and period in done:
             continue
-        if (adjustment := charges.adjust(counts[period], tariff, account, name, late)).lines:
+        if (adjustment := charges.adjust(counts[period], tariff, account, name, since)).lines:
             due[issued[name].currency].append(adjustment)
     *batches, own = _batches(due.pop(currency, []))
     batches += [batch for _, adjustments in sorted(due.items()) for batch in _batches(adjustments)]
@@ -195,16 +195,21 @@ def _awaiting_a_period(issued: Mapping[str, Invoice]) -> dict[str, Invoice]:
     return dict(reversed(list(takewhile(lambda item: item[1].only_adjusts, newest_first))))
 
 
-def check_nothing_missing(drafts: Iterable[Invoice], issued: Iterable[Invoice]) -> None:
+def check_nothing_missing(drafts: Iterable[Invoice], issued: Iterable[Invoice], sums: charges.SumChanges) -> None:
     """An event without a value costs nothing under `of_sum`, which is more often a mistake than meant."""
     accounts = charges.accounts(issued)
-    for charge in (charge for invoice in drafts for charge in charges.charges_of(invoice)):
-        if missing := charges.newly_missing(charge, accounts.get(charge.period, ())):
+    for invoice, charge in ((each, charge) for each in drafts for charge in charges.charges_of(each)):
+        account = accounts.get(charge.period, ())
+        is_incomplete = any(start < charge.end and charge.start < end for start, end in invoice.incomplete)
+        doubtful = charges.perhaps_newly_missing(charge, account, sums, is_incomplete)
+        if missing := (new := charges.newly_missing(charge, account)) | doubtful:
             ((campaign, name, _), events), *_ = missing.most_common(1)
+            doubt = "" if missing == new else "They may not be the ones that an earlier invoice accepted. "
             raise Conflict(
                 f"of_sum prices events that have no value: {missing.total():,} from {format_minute(charge.start)} to "
-                f"{format_minute(charge.end)}, {events:,} of them of the type {name} in campaign {campaign!r}. Their "
-                f"field is missing, or their minutes have no sum. Add one with `kestrel replay --sum {name}=FIELD "
+                f"{format_minute(charge.end)}, {events:,} of them of the type {name} in campaign {campaign!r}. {doubt}"
+                "Their field is missing, or their minutes have no sum. "
+                f"Add one with `kestrel replay --sum {name}=FIELD "
                 '--from TIME`, or bill them at nothing with "accept_missing": true (--accept-missing)'
             )
 

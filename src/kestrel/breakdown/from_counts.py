@@ -11,9 +11,10 @@ from msgspec import Struct
 
 from kestrel.archive.block import campaign_spaces, read_batches, read_totals
 from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, in_space, key_range
-from kestrel.breakdown.groups import Rows, Table
+from kestrel.breakdown.groups import Rows, Table, added
 from kestrel.breakdown.messages import Found, Question
-from kestrel.breakdown.types import by_advertiser, for_ranking, typed
+from kestrel.breakdown.types import by_advertiser, empty_sums, for_ranking, typed
+from kestrel.counting.epoch import Schedule
 from kestrel.counting.spaces import split_space
 from kestrel.counting.text import utf8
 from kestrel.storage.store import FileStore
@@ -68,10 +69,11 @@ def add_up(
     return Subtotal(table.rows().pack(), done.blocks + len(blocks))
 
 
-def largest(store: FileStore, question: Question, done: Subtotal) -> Found:
+def largest(store: FileStore, question: Question, done: Subtotal, schedule: Schedule = ()) -> Found:
     """An advertiser lives in one partition, so only this one's top can be in the network's."""
     everything = Rows.unpack(done.rows)
-    rows, types = for_ranking(everything), typed(everything)
+    sums = map(Rows.unpack, empty_sums(schedule, question.start, question.end))
+    rows, types = for_ranking(everything), added([typed(everything), *sums])
     top = rows.take(rows.events.nonzero()[0]).ranked(1, question.top)
     return Found(rows.counts.sum(axis=0).tolist(), top.pack(), types=types.pack() if len(types.keys) else None)
 

@@ -16,6 +16,7 @@ from kestrel.breakdown.messages import Found, Pass, Question, Task
 from kestrel.breakdown.render import render_in_pieces
 from kestrel.breakdown.search import Search, advance, combine, top_of
 from kestrel.breakdown.tasks import Runner
+from kestrel.breakdown.types import empty_sums
 from kestrel.client.tasks import task_group
 from kestrel.counting.decode import partition_of
 from kestrel.counting.schedule import between
@@ -52,9 +53,11 @@ class Breakdown:
     async def answer(self, csv: bool) -> list[bytes]:
         node, question = self._node, self._question
         lane: Lane = "breakdown" if needs_scan(question) else "read" if question.top <= QUICK_TOP else "scan"
+        sums: list[bytes] = []
         if needs_scan(question):
             plans = await self._ask_leaders(AskPlan, Plan)
             snapshots, top = [plan.snapshot for plan in plans.values()], await self._search(plans)
+            sums = [rows for plan in plans.values() for rows in empty_sums(plan.schedule, question.start, question.end)]
             parts: Sequence[Found] = ()
             if self._has_types:
                 self.progress = Progress(self.progress.number + 1)
@@ -64,7 +67,7 @@ class Breakdown:
             replies = (await self._ask_leaders(AskAdvertisers, Counted)).values()
             snapshots, parts = [reply.snapshot for reply in replies], [reply.found for reply in replies]
             top = await node.workers.read(lane, top_of, question, parts)
-        job = render_in_pieces, question, top, snapshots, csv, [part.types for part in parts if part.types]
+        job = render_in_pieces, question, top, snapshots, csv, sums + [part.types for part in parts if part.types]
         return cast(list[bytes], await node.workers.read(lane, *job))
 
     async def _ask_leaders(self, ask: Callable[[int, Question], Struct], reply_type: type[T]) -> dict[int, T]:

@@ -9,7 +9,7 @@ from msgspec import Struct
 from kestrel.breakdown.from_counts import Subtotal, add_up, largest
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
-from kestrel.counting.schedule import between, number_ranges
+from kestrel.counting.schedule import between, number_ranges, outline
 from kestrel.errors import Expired
 from kestrel.serving import source
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
@@ -107,6 +107,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
         timeline.check_counted(start, end)
         snapshot, exact_until = _snapshot(timeline, question, timeline.as_of), timeline.exact_until
         exact, in_force, live = (start, min(end, exact_until)), timeline.in_force.number, []
+        schedule = outline(timeline.schedule, start, end)
         blocks = visible(timeline.campaign_blocks(*exact), timeline.schedule, *exact)
         for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):
             if partition.timeline.exact_until > minute or partition.timeline.in_force.number != in_force:
@@ -119,7 +120,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
             files = [block for block, _ in done.next_of(blocks)]
             done = await read_files(node, partition, "read", files, add_up, question, done, done.next_of(blocks), live)
             live = []
-        return Counted(snapshot, await node.workers.read("read", largest, question, done))
+        return Counted(snapshot, await node.workers.read("read", largest, question, done, schedule))
 
     async with node.workers.turn("read", ""):
         return await with_new_snapshots(attempt)

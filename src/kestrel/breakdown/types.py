@@ -18,7 +18,7 @@ from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.schedule import piece_ranges
-from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Space, split_space
+from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Part, Space, split_space
 from kestrel.counting.tallies import Kinds, Tallies
 from kestrel.counting.text import Mask, Text
 from kestrel.settings import END_OF_TIME
@@ -51,6 +51,13 @@ class TypeSums:
 
     def result(self) -> bytes:
         return added(self._parts).pack()
+
+
+def empty_sums(schedule: Schedule, start: int, end: int) -> list[bytes]:
+    """Packed rows of zeros, by which an answer knows the types that these minutes sum, even if they have no events."""
+    names = sorted({name for _, _, piece in piece_ranges(schedule, start, end) for name in piece.sums})
+    keys = pa.array([Space("", name, Part.SUMMED).prefix + _UNLISTED for name in names], pa.binary())
+    return [Rows(keys, np.zeros((len(keys), len(COUNT_NAMES)), np.int64)).pack()] if names else []
 
 
 def by_advertiser(table: pa.Table) -> Rows:
@@ -89,6 +96,6 @@ def with_types(listed: Rows, other: Sequence[int], types: Rows) -> list[Tally]:
         rows[space][key] = rows[space].get(key, 0) + measures
         if space.event_measures:
             basic[key][::2] -= measures[:2]
-    return [
-        *tallies_of({space: {key: row.tolist() for key, row in own.items()} for space, own in rows.items()}).values()
-    ]
+    tallies = tallies_of({space: {key: row.tolist() for key, row in own.items()} for space, own in rows.items()})
+    summed = {space.type for space in rows if space.part == Part.SUMMED}
+    return [tally.summing(summed) for tally in tallies.values()]

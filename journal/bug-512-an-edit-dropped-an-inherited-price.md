@@ -1,0 +1,16 @@
+# Bug 512: an edit dropped a campaign's inherited price
+
+Found by a model that wrote none of the code.
+
+**How it showed.** `--campaign C --each T=7` ended C's inherited `of_sum`: 70.00 was billed for 270.00.
+
+**Cause.** A campaign's new entry began empty, and replaced the default one.
+
+**Fix.** It begins as a copy of the default entry of its minutes.
+
+**What failed.** The first version also copied during a change of currency, which gave a fee to a campaign that had none. It also let the order of one
+request's edits decide what was copied.
+
+**Cost.** The copy does not follow later edits of the default. That would need a new format.
+
+**Test.** `tests/billing/test_type_prices.py`, which also compares seeded edits with a naive model of the prices in effect.

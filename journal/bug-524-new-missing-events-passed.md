@@ -1,0 +1,17 @@
+# Bug 524: new events without a value passed for accepted ones
+
+Found by a model that wrote none of the code.
+
+**How it showed.** After 100 accepted events were blocked, 80 late ones were billed at nothing, with no 409.
+
+**Cause.** Only their numbers were compared.
+
+**Fix.** The numbers are trusted only if such events can only have come, or only have gone. If both are possible, the invoice asks again and says why.
+Late events, rules, another summed field, moved prices and accepted losses all count.
+
+**What failed.** The first version looked only for late events beside a replay. A replay that sums another field exchanges missing events by itself.
+
+**Cost.** Consent may be asked again when no event is new. Comparing raw records would settle that, but would judge a whole period twice inside one
+request.
+
+**Test.** `tests/measures/test_replayed_sums.py`

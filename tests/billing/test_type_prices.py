@@ -1,0 +1,73 @@
+"""Edits of a type's prices, beside a naive model of the prices in effect in every minute."""
+
+from decimal import Decimal
+from random import Random
+
+import msgspec
+import pytest
+
+from kestrel.billing.money import TYPE_PRICES, Rates
+from tests.billing.test_edits import Desk
+from tests.serving.world import START
+
+
+def entry(owner, **prices):
+    own = {"prices": {"click": prices}}
+    return own if owner == "default" else {"campaigns": {owner: own}}
+
+
+def in_effect(desk, minute, owner):
+    types = desk.tariff.price(START + minute, owner).types
+    return list(types[0][1:]) if types else [0, 0]
+
+
+def naive(entries, owner):
+    return {name: entries.get(owner, entries["default"]).get(name, "0") for name in TYPE_PRICES}
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_an_edit_changes_only_the_price_that_it_names_until_its_next_change(tmp_path, seed):
+    random, desk, minutes = Random(seed), Desk(tmp_path), []
+
+    def draw():
+        return {name: random.choice("012") for name in random.sample(TYPE_PRICES, random.randint(1, 2))}
+
+    for start in range(0, 12, 3):
+        entries = {"default": draw()} | ({"spring": draw()} if random.random() < 0.5 else {})
+        rates = {key: value for owner, own in entries.items() for key, value in entry(owner, **own).items()}
+        desk.set_rates(msgspec.convert({"currency": "USD"} | rates, Rates), START + start)
+        minutes += [entries] * 3
+    owner, name, start = random.choice(["default", "spring"]), random.choice(TYPE_PRICES), random.randrange(12)
+    desk.edit(entry(owner, **{name: "7"}) | {"from": start})
+    holds = False
+    for minute, now in enumerate(minutes):
+        before = minutes[minute - 1]
+        changes = owner in before | now and naive(before, owner)[name] != naive(now, owner)[name]
+        holds = minute == start or (holds and not changes)
+        edited = now | {owner: naive(now, owner) | {name: "7"}} if holds else now
+        for each in "default", "spring":
+            assert in_effect(desk, minute, each) == [*map(Decimal, naive(edited, each).values())], (minute, each)
+
+
+@pytest.mark.parametrize(("later", "fee"), [({"of_sum": "2"}, 7), ({"of_sum": "2", "each": "5"}, 5)])
+def test_a_later_edit_ends_a_fee_only_if_it_names_one(tmp_path, later, fee):
+    desk = Desk(tmp_path)
+    desk.edit(entry("default", each="5", of_sum="1") | {"currency": "USD"})
+    desk.edit(entry("spring", **later) | {"from": 20})
+    desk.edit(entry("spring", each="7") | {"from": 10})
+    assert [in_effect(desk, minute, "spring") for minute in (9, 10, 20)] == [[5, 1], [7, 1], [fee, 2]]
+
+
+def test_a_new_currency_gives_a_campaign_no_fee_that_it_did_not_have(tmp_path):
+    desk = Desk(tmp_path)
+    desk.edit(entry("default", each="5") | entry("spring", of_sum="1") | {"currency": "USD", "replaces": True})
+    desk.edit(entry("default", each="500") | entry("spring", of_sum="100") | {"currency": "JPY", "from": 10})
+    assert [in_effect(desk, minute, "spring") for minute in (9, 10)] == [[0, 1], [0, 100]]
+
+
+def test_an_inherited_price_follows_the_default_through_one_request(tmp_path):
+    desk = Desk(tmp_path)
+    desk.edit(entry("default", each="5", of_sum="1") | {"currency": "USD"})
+    desk.edit({"cpc": "1", "from": 30})
+    desk.edit(entry("spring", each="7") | {"from": 10}, entry("default", of_sum="2") | {"from": 20})
+    assert [in_effect(desk, minute, "spring") for minute in (10, 20, 30)] == [[7, 1], [7, 2], [7, 2]]

@@ -1,0 +1,65 @@
+"""What invoices and breakdowns say of sums that a replay has changed."""
+
+import pytest
+
+from kestrel.times import format_time
+from tests.dashboard.pages import HOUR, QUICK, events, minutes_ago, save, set_rates
+from tests.known_bugs.clusters import order
+
+BY_SUM = {"impression": {"of_sum": "1"}}
+
+
+def invoice(cluster, start, **more):
+    period = {"from": format_time(start), "to": format_time(start + HOUR)}
+    return cluster.post("/v1/invoices", {"advertiser": "a"} | period | more)
+
+
+@pytest.mark.parametrize(("field", "causes"), [("paid", ["amendment", "epoch"]), ("floor", ["amendment"])])
+def test_a_replay_beside_a_late_event_is_a_cause_if_it_sums_another_field(start_cluster, field, causes):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    set_rates(cluster, "a", prices=BY_SUM)
+    save(cluster, events(5, "a", time=start, floor=1, paid=50))
+    order(cluster, sums={"impression": "floor"}, replay_from=start)
+    assert invoice(cluster, start).status == 200
+    save(cluster, events(1, "a", time=start, floor=1, paid=50))
+    order(cluster, sums={"impression": field, "click": "paid"}, replay_from=start)
+    assert invoice(cluster, start + HOUR).json()["adjustments"][0]["causes"] == causes
+
+
+def test_late_events_without_a_value_do_not_pass_for_accepted_ones_that_were_blocked(start_cluster):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    set_rates(cluster, "a", prices=BY_SUM)
+    save(cluster, events(10, "a", time=start, publisher="bots"))
+    order(cluster, sums={"impression": "price"}, replay_from=start)
+    assert invoice(cluster, start, accept_missing=True).status == 200
+    save(cluster, events(8, "a", time=start))
+    order(cluster, add={"block_publishers": ["bots"]}, replay_from=start)
+    refusal = invoice(cluster, start + HOUR)
+    assert (refusal.status, b"have no value: 8" in refusal.body) == (409, True)
+    assert invoice(cluster, start + HOUR, accept_missing=True).status == 200
+    assert invoice(cluster, start + 2 * HOUR).status == 200
+
+
+def test_a_first_sum_keeps_the_consent_and_another_field_does_not(start_cluster):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    set_rates(cluster, "a", prices=BY_SUM)
+    save(cluster, events(3, "a", time=start, floor=1) + events(5, "a", time=start, paid=2))
+    assert invoice(cluster, start, accept_missing=True).status == 200
+    order(cluster, sums={"impression": "floor"}, replay_from=start)
+    assert invoice(cluster, start + HOUR).json()["total"] == "3.00"
+    order(cluster, sums={"impression": "paid"}, replay_from=start)
+    refusal = invoice(cluster, start + 2 * HOUR)
+    assert (refusal.status, b"have no value: 3" in refusal.body) == (409, True)
+
+
+@pytest.mark.parametrize("kind", ["impression", "click"])
+def test_a_breakdown_calls_the_events_of_minutes_without_the_sum_missing(start_cluster, kind):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    save(cluster, events(9, "a", "old", time=start) + events(1, "a", "new", type=kind, time=start + HOUR, price=2))
+    order(cluster, sums={"impression": "price"}, replay_from=start + HOUR)
+    span = f"advertiser=a&from={start}&to={start + 2 * HOUR}"
+    (window,) = cluster.get(f"/v1/counts?step=total&{span}").json()["windows"]
+    rows = cluster.get(f"/v1/breakdown?by=campaign&{span}").json()["rows"]
+    assert {row.pop("campaign"): row for row in rows} == window["campaigns"]
+    (total,) = cluster.get(f"/v1/breakdown?by=advertiser&{span}").json()["rows"]
+    assert total["types"]["impression"]["missing"] == 9
