@@ -151,6 +151,9 @@ class Connection(Input):
         arrived, stalled_s = self._server.stalls.date(waited_s, is_exact=False)
         return arrived - self.delay.waited_s, stalled_s - self.delay.stalled_s
 
+    def has_more_input(self) -> bool:
+        return self._started_at is not None or bool(self.tls and self.tls.is_over) or unread_bytes(self.raw) > 0
+
     def on_congestion(self, congested: bool) -> None:
         self.out.set_congested(congested)
 

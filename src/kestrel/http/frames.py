@@ -56,16 +56,19 @@ class Merger:
 
 
 class FrameReader:
-    __slots__ = ("_header", "_left")
+    __slots__ = ("_header", "_left", "earliest")
 
     def __init__(self) -> None:
         self._header, self._left = b"", 0
+        self.earliest = math.inf
+        """Of the times of the frames that have begun since the caller last set this."""
 
     def content(self, data: bytes, now: float) -> bytes:
         """Takes the next bytes, which may be cut anywhere, and returns them without their headers."""
         if not (self._header or self._left) and len(data) >= _HEADER.size:
             deadline, size = _HEADER.unpack_from(data)
             if _HEADER.size + size == len(data) and deadline >= now:  # The usual case, which needs no loop.
+                self.earliest = min(self.earliest, deadline)
                 return data[_HEADER.size :]
         data, self._header = self._header + data, b""
         at = self._left
@@ -74,6 +77,7 @@ class FrameReader:
             deadline, size = _HEADER.unpack_from(data, at)
             if deadline < now:
                 raise Outdated
+            self.earliest = min(self.earliest, deadline)
             at += _HEADER.size + size
             pieces.append(data[at - size : at])
         self._header, self._left = data[at:], max(0, at - len(data))

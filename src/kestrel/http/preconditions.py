@@ -46,7 +46,7 @@ class Stalls:
         self._total_s = 0.0
         self._recent = deque([(-math.inf, -math.inf)], maxlen=math.ceil(STALLED_S / (2 * _TICK_S)) + 1)
         """Enough of them to add up to `STALLED_S`."""
-        self._ticked_at = math.inf
+        self._ticked_at, self._woke_at = math.inf, -math.inf
 
     async def run(self) -> None:
         while True:
@@ -59,7 +59,14 @@ class Stalls:
         if self._ticked_at - before > 2 * _TICK_S:
             self._total_s += self._ticked_at - before
             self._recent.append((before, self._ticked_at))
+            if self._ticked_at - before >= STALLED_S:
+                self._woke_at = self._ticked_at
         return self._total_s
+
+    def woke_at(self) -> float:
+        """When the last stall of `STALLED_S` or more ended."""
+        self.total_s()
+        return self._woke_at
 
     def date(self, waited_s: float, is_exact: bool) -> tuple[float, float]:
         """When a request that begins now arrived, and `total_s` at that time."""

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from kestrel import limits, metrics
 from kestrel.http import frames, outbox
 from kestrel.http._sockets import write_answers
-from kestrel.http.preconditions import Delay
+from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.progress import Progress
 from kestrel.http.sockets import LINGER_S, Poller, Socket, local_pair, usable_descriptors
 from kestrel.http.tls import Session
@@ -53,18 +53,15 @@ class _End(Socket):
         self.close()
         self.other.close()
 
-    def on_congestion(self, congested: bool) -> None:
-        self.other.settle()
-
 
 class _ServerEnd(_End):
     other: "_ClientEnd"
 
-    def __init__(self, raw: socket.socket, poller: Poller) -> None:
+    def __init__(self, raw: socket.socket, poller: Poller, stalls: Stalls) -> None:
         super().__init__(raw, None, poller)
-        self._frames, self._merger = frames.FrameReader(), frames.Merger()
+        self._frames, self._merger, self._stalls = frames.FrameReader(), frames.Merger(), stalls
         self.excused_until = 0.0
-        """Output that a slow client has held up is still sent. That wait is the network's, as it is without TLS."""
+        """Output that only a slow client has held up is still sent. That wait is the network's, as without TLS."""
 
     def on_input(self, data: bytes | None) -> None:
         self.waiting = False
@@ -80,12 +77,29 @@ class _ServerEnd(_End):
         return self.descriptor >= 0 and bool(self._merger.shared(after_bytes, frame))
 
     def pass_on(self, data: bytes) -> None:
+        if not self.other.unsent_bytes:
+            self._frames.earliest = math.inf
         try:
-            content = self._frames.content(data, now if (now := uptime()) > self.excused_until else -math.inf)
+            content = self._frames.content(
+                data, now if (now := uptime()) > self.excused_until else self._stalls.woke_at()
+            )
         except frames.Outdated:
             self.abort("outdated")
         else:
             self.other.write(content)
+
+    def has_gone_stale(self) -> bool:
+        """Whether the node has stood still past the time of output that still waits for the client."""
+        return self._frames.earliest < self._stalls.woke_at()
+
+    def on_congestion(self, congested: bool) -> None:
+        self.other.settle()
+        self.pass_end_on()
+
+    def pass_end_on(self) -> None:
+        """A client that has finished sending may still wait for its answers."""
+        if self.other.at_end and not (self.closed or self.unsent_bytes):
+            self.end_output()
 
     def on_closed(self) -> None:
         self.other.finish()
@@ -98,18 +112,24 @@ class _ClientEnd(_End):
         super().__init__(client.raw, client.tls, poller)
         self.other, other.other = other, self
         self._forget, self._progress = forget, Progress()
-        self._close_at = math.inf
+        self._close_at, self.at_end = math.inf, False
         self.resume: Callable[[], None] | None = None
         """Set once the other process has handed the connection back. Its last output must be sent first."""
 
     def on_input(self, data: bytes | None) -> None:
         self.waiting = False
-        if not data:
+        if data is None or (not data and self._close_at < math.inf):
             self.close()
+        elif not data:
+            self.is_wanted, self.at_end, self.unsettled = False, True, True
+            self.other.pass_end_on()
         elif not self.other.closed:
             self.other.write(data)
         if self.unsettled:
             self.settle()
+
+    def _flush(self) -> None:
+        self.abort("outdated") if self.other.has_gone_stale() else super()._flush()
 
     def on_congestion(self, congested: bool) -> None:
         self._progress.set_untaken(self.unsent_bytes, time.monotonic())
@@ -120,6 +140,7 @@ class _ClientEnd(_End):
     def on_closed(self) -> None:
         self.other.close()
         self._forget()
+        del self.other, self.resume  # They refer back to this object, and to its session.
 
     def finish(self) -> None:
         """Acts once the other process has closed its end, and all its output is sent."""
@@ -131,7 +152,7 @@ class _ClientEnd(_End):
         else:
             self.end_output()
             self._close_at = time.monotonic() + LINGER_S
-            self.settle()
+            self.close() if self.at_end else self.settle()
 
     def check_time(self, now: float) -> None:
         if now > self._close_at:
@@ -155,7 +176,7 @@ class _Poller(Poller):
 class Relay:
     def __init__(self, resume: Resume) -> None:
         self._requests, self._answers = Poller(), _Poller(self._read_channels)
-        self._resume = resume
+        self._resume, self._stalls = resume, Stalls(uptime)
         self._channels: list[socket.socket] = []
         self._links: dict[bytes, _ClientEnd] = {}
         """By the name of their local socket."""
@@ -173,7 +194,7 @@ class Relay:
             if theirs.fileno() >= usable_descriptors() or not send(theirs):
                 ours.close()
                 return False
-        name, other = ours.getsockname(), _ServerEnd(ours, self._answers)
+        name, other = ours.getsockname(), _ServerEnd(ours, self._answers, self._stalls)
         link = self._links[name] = _ClientEnd(client, self._requests, other, lambda: self._links.pop(name))
         client.release()
         link.settle()
@@ -248,7 +269,7 @@ class Relay:
         (loop := asyncio.get_running_loop()).add_reader(self._answers.fileno(), self._copy, self._answers)
         loop.add_reader(self._requests.fileno(), self._copy, self._requests)
         try:
-            await asyncio.Event().wait()
+            await self._stalls.run()
         finally:
             loop.remove_reader(self._answers.fileno())
             loop.remove_reader(self._requests.fileno())

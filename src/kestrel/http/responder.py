@@ -80,6 +80,10 @@ class Input(Socket):
     def turn_away(self) -> None:
         raise NotImplementedError
 
+    def has_more_input(self) -> bool:
+        """Whether anything has come behind the last whole request."""
+        raise NotImplementedError
+
     def has_left(self) -> bool:
         return self.closed or has_hung_up(self.raw)
 
@@ -87,7 +91,7 @@ class Input(Socket):
 class Turn:
     """One request's place in the order of answers."""
 
-    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "public", "takes_chunks", "unstarted")
+    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "public", "read_at", "takes_chunks", "unstarted")
 
     def __init__(self, responder: Responder, keep_alive: bool, head_only: bool = False) -> None:
         self._responder = responder
@@ -95,6 +99,7 @@ class Turn:
         self.head_only = head_only
         self.public = False
         self.takes_chunks = True
+        self.read_at = responder.socket.read_at
         self.answer: Response | None = None
         self.unstarted: tuple[Endpoint, Request, bytes] | None = None
 
@@ -221,7 +226,7 @@ class Responder:
         self.at_end = True
         if not self.congested:
             self._active_at = self._server.now
-        if self._feed is not None or self.phase is Phase.LINGERING or not self._server.half_closes:
+        if self._feed is not None or self.phase is Phase.LINGERING:
             self.socket.close()
         else:
             self.close_after_answers()
@@ -275,7 +280,7 @@ class Responder:
         started = time.monotonic() - request.waited_s
         try:
             for ahead_s in _SPOOLING_S:
-                reply = await self._handle(endpoint, request, body)
+                reply = await self._handle(turn, endpoint, request, body)
                 if isinstance(reply, Feed):
                     self._open_feed(turn, request, reply)
                 elif not isinstance(reply, Download):
@@ -297,7 +302,7 @@ class Responder:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
 
-    async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
+    async def _handle(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
             raise TypeError(f"{endpoint.path} has no handler")
         if request.token is not None:
@@ -307,7 +312,7 @@ class Responder:
                     f"this gateway is working on {limits.RUNNING_REQUESTS} requests; try again, or another"
                 )
             if not endpoint.only_reads:
-                request.precondition = self._precondition(request, len(body))
+                request.precondition = self._precondition(turn, request, len(body))
                 await request.precondition.await_close()
                 request.precondition.require_fresh()
         started = time.monotonic()
@@ -320,12 +325,16 @@ class Responder:
         finally:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 
-    def _precondition(self, request: Request, size: int) -> Precondition:
+    def _precondition(self, turn: Turn, request: Request, size: int) -> Precondition:
+        """The kernel dates only the last input, which may be a later request, or the closing alert of TLS."""
+
         def has_left() -> bool:
             return self.at_end or self.phase is Phase.GONE
 
-        header, is_exact = request.headers.get(VERSION_HEADER.lower()), size <= DATED_BYTES and not self.socket.closed
-        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.delay)
+        socket, header = self.socket, request.headers.get(VERSION_HEADER.lower())
+        is_exact = size <= DATED_BYTES and len(self._turns) == 1 and not (socket.closed or socket.has_more_input())
+        waited_s = max(socket.waited_s(), time.monotonic() - turn.read_at)
+        return Precondition(header, self._server.stalls, waited_s, is_exact, has_left, socket.delay)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:
@@ -351,7 +360,7 @@ class Responder:
 
     async def _download(self, turn: Turn, request: Request, download: Download, ahead_s: float) -> bool:
         """Returns False, with nothing sent, if it has aged by more than `ahead_s` in the spool."""
-        chunks, good_until = download.chunks, math.inf
+        chunks, good_until, fresh_until = download.chunks, math.inf, math.inf
         async with contextlib.AsyncExitStack() as stack:
             if isinstance(chunks, AsyncGenerator):
                 stack.push_async_callback(chunks.aclose)
@@ -359,7 +368,7 @@ class Responder:
                 if download.stamp is not None:
                     first = download.stamp(ahead_s)
                     download = Download(_after(first.body, chunks), first.content_type, first.headers)
-                    good_until = first.good_until
+                    good_until, fresh_until = first.good_until, first.fresh_until
                 download = await stack.enter_async_context(self._server.spool.measured(download))
                 chunks = download.chunks
             chunk = await anext(chunks, None)
@@ -367,13 +376,14 @@ class Responder:
                 return False
             self._begin_stream(turn, request)
             if download.stamp is None:
-                first = Response(b"", 200, download.content_type, download.headers)
+                first = Response(b"", 200, download.content_type, download.headers, fresh_until=fresh_until)
             else:
                 first = replace(download.stamp(0), restamp=partial(download.stamp, 0))
             self.socket.write(*first.as_written(partial(self._opening, turn)))
             try:
                 while chunk is not None and not turn.head_only:
-                    self.push([chunk], uptime() + _CHUNK_FRESH_S if download.stamp else math.inf)
+                    self.push([chunk], uptime() + _CHUNK_FRESH_S if download.stamp else fresh_until)
+                    fresh_until = math.inf
                     if self.congested:
                         self._drained = asyncio.Event()
                         await self._drained.wait()

@@ -153,7 +153,7 @@ class Server(Shared):
     def _take(self, client: socket.socket) -> None:
         if self._handshakes is None:
             self._take_plain(client)
-        elif client.fileno() >= usable_descriptors() or len(self._handshakes) >= limits.CONNECTIONS:
+        elif client.fileno() >= usable_descriptors(for_refusals=True) or len(self._handshakes) >= limits.CONNECTIONS:
             client.close()
         else:
             self._handshakes.add(client)

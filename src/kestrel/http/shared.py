@@ -70,11 +70,6 @@ class Shared:
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
 
-    @property
-    def half_closes(self) -> bool:
-        """Whether a client that has finished sending may still wait for answers. Under TLS it has left."""
-        return self.relay is None and not self.is_relayed
-
     def note_turned_away(self, address: str) -> None:
         """A client's TLS connection is being ended for overload."""
 

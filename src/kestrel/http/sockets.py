@@ -38,10 +38,11 @@ _FLUSHED_BYTES = 4 * limits.MIB
 """In one iteration of the loop, however fast the client reads."""
 
 
-def usable_descriptors() -> int:
-    """Clients may have so many, and the rest are kept for files and peers."""
+def usable_descriptors(for_refusals: bool = False) -> int:
+    """Clients may have so many, and the rest are kept for files and peers. Refusals may borrow a quarter of those."""
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    return most - min(limits.RESERVED_DESCRIPTORS, most // 4)
+    reserved = min(limits.RESERVED_DESCRIPTORS, most // 4)
+    return most - reserved + (reserved // 4 if for_refusals else 0)
 
 
 def local_pair(client: socket.socket) -> tuple[socket.socket, socket.socket]:

@@ -37,12 +37,12 @@ _buffers = _Buffers()
 class Session:
     """For use only in the thread that made it."""
 
-    __slots__ = ("_content", "_incoming", "_is_over", "_outgoing", "_raw", "_tls", "_unread", "_unsent")
+    __slots__ = ("_content", "_incoming", "_outgoing", "_raw", "_tls", "_unread", "_unsent", "is_over")
 
     def __init__(self, context: ssl.SSLContext, raw: socket.socket) -> None:
         self._incoming, self._outgoing, self._content = _buffers.all
         self._tls, self._raw = context.wrap_bio(self._incoming, self._outgoing, server_side=True), raw
-        self._is_over = False
+        self.is_over = False
         self._unread = b""
         """Records that came behind the handshake."""
         self._unsent = b""
@@ -70,11 +70,11 @@ class Session:
         incoming, content, size = self._incoming, self._content, 0
         try:
             incoming.write(received)
-            while incoming.pending and not self._is_over:  # Reading on would raise, which is dear.
+            while incoming.pending and not self.is_over:  # Reading on would raise, which is dear.
                 count: int = self._tls.read(_CONTENT_BYTES, content[size:])  # type: ignore[assignment]
                 size += count
                 if not count:
-                    self._is_over = True
+                    self.is_over = True
                     self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
         except ssl.SSLWantReadError:
             pass
@@ -100,7 +100,7 @@ class Session:
 
     def end(self) -> None:
         """Sends the closing alert, or the one that says why the handshake failed. Later input is dropped."""
-        self._is_over = True
+        self.is_over = True
         try:
             self._tls.unwrap()
         except ssl.SSLError:  # It would go on to wait for the client's alert.

@@ -36,18 +36,19 @@ class _WholeBody:
 
     def __init__(self, exchange: Exchange) -> None:
         self.head, self._exchange = exchange.head, exchange
-        self.admitted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.refusal: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
+        """It is never raised: its traceback would keep the body in a cycle."""
 
     @property
     def is_held(self) -> bool:
-        return not self.admitted.done()
+        return not self.refusal.done()
 
     def proceed(self) -> None:
         if self.is_held:
-            self.admitted.set_result(None)
+            self.refusal.set_result(None)
 
     def refuse(self, error: KestrelError) -> None:
-        self.admitted.set_exception(error)
+        self.refusal.set_result(error)
 
     def has_left(self) -> bool:
         return self._exchange.has_left()
@@ -125,7 +126,9 @@ class LargeBodies:
                 gateway.bulk.release(connection)
             elif not gateway.bulk.claim(connection, size):
                 gateway.queue_bulk(whole := _WholeBody(exchange), size)
-                await whole.admitted
+                if refusal := await whole.refusal:
+                    self._fail(exchange, refusal)
+                    return
                 gateway.bulk.claim(connection, size)
             async with self._junk if junk else self._decoder:
                 self._require_wanted(exchange)
@@ -141,8 +144,7 @@ class LargeBodies:
                 self._sizes[task] = decoded
             self._require_wanted(exchange)
         except KestrelError as error:
-            rejections.note_failure(request.caller, error)
-            exchange.respond(problem(error))
+            self._fail(exchange, error)
             return
         except Exception:
             log.exception("decoding a large body failed")
@@ -177,6 +179,10 @@ class LargeBodies:
             if slow:
                 gateway.release([connection])
         gateway.send_pieces([])  # It answers a group whose last pieces were never offered.
+
+    def _fail(self, exchange: Exchange, error: KestrelError) -> None:
+        self._context.rejections.note_failure(exchange.head.request.caller, error)
+        exchange.respond(problem(error))
 
     def _is_wanted(self, exchange: Exchange) -> bool:
         """A sender that has only finished sending looks like one that has left, so that counts only in overload."""

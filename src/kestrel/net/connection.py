@@ -317,7 +317,7 @@ class Dialled(Connection):
             timer.cancel()
             if not reply.done() or reply.cancelled() or isinstance(reply.exception(), Unconfirmed):
                 self.write(Kind.CANCEL, topic, call, b"")
-            del self.calls[call]
+            del self.calls[call], reply  # Its exception's traceback would keep all callers' data in a cycle.
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)

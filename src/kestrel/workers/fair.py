@@ -118,6 +118,7 @@ class FairQueue:
                 share.used += 0 if began is None else self._clock() - began
                 share.running -= 1
                 self._free += 1
+            del granted  # Its exception's traceback would keep all callers' data in a cycle.
             self._grant()
             if began is not None:
                 for each in [each for each in self._shares.values() if len(each.waiting) > 1]:
@@ -156,15 +157,14 @@ class FairQueue:
 
     def _make_room(self, share: _Share) -> None:
         """When the queue is full, the client with the most jobs in it loses its newest."""
-        refusal = Overloaded(_REFUSAL)
         if len(share.waiting) >= limits.WAITING_READS_EACH:
             share.refused_at = self._clock()
-            raise refusal
+            raise Overloaded(_REFUSAL)
         if self.waiting >= limits.WAITING_READS:
             heaviest = max(self._shares.values(), key=lambda each: len(each.waiting))
             if len(heaviest.waiting) <= len(share.waiting) + 1:
-                raise refusal
-            heaviest.waiting.pop().set_exception(refusal)
+                raise Overloaded(_REFUSAL)
+            heaviest.waiting.pop().set_exception(Overloaded(_REFUSAL))
             self.waiting -= 1
 
     def _grant(self) -> None:
