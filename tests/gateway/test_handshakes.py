@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.http.handshakes import Handshakes
+from kestrel.http.handshakes import BURST_S, Handshakes
 
 
 @contextlib.contextmanager
@@ -94,3 +94,72 @@ async def test_clients_that_have_proved_patient_get_every_other_turn(monkeypatch
     with crowd(monkeypatch, begun.append, sources, False) as handshakes:
         await served(handshakes)
     assert [int(each.rpartition(".")[2]) for each in begun[:6]] == [10, 1, 9, 2, 8, 3]
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """It moves only when told to. `serve_next` goes to the time for which handshakes have planned their next slice."""
+
+    def call_later(seconds, serve):
+        clock.due, clock.serve = clock.now + max(0.0, seconds), serve
+        return SimpleNamespace(cancel=lambda: None)
+
+    def serve_next():
+        clock.now = max(clock.now, clock.due) + 1e-6
+        clock.serve()
+
+    def shake_hands(source):
+        clock.begun.append(source)
+        clock.now += 0.02
+
+    clock = SimpleNamespace(now=1000.0, begun=[], serve_next=serve_next, shake_hands=shake_hands)
+    loop = SimpleNamespace(call_later=call_later)
+    monkeypatch.setattr("kestrel.http.handshakes.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr("kestrel.http.handshakes.asyncio", SimpleNamespace(get_running_loop=lambda: loop))
+    monkeypatch.setattr("kestrel.http.handshakes._unwatch", lambda _: None)
+    monkeypatch.setattr("kestrel.http.handshakes.waited_s", lambda _: 0.0)
+    return clock
+
+
+@contextlib.contextmanager
+def joining(handshakes, sources):
+    with contextlib.ExitStack() as cleanup:
+        listening = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+        for source in sources:
+            cleanup.enter_context(socket.create_connection(listening.getsockname(), 30, (source, 0)))
+            handshakes.add(cleanup.enter_context(listening.accept()[0]))
+        yield
+
+
+def test_a_light_address_does_not_wait_out_a_floods_rest(monkeypatch, clock):
+    with crowd(monkeypatch, clock.shake_hands, ["127.0.0.1"] * 100, True) as handshakes:
+        while clock.due < clock.now + 0.3:
+            clock.serve_next()
+        came = clock.now
+        with joining(handshakes, ["127.0.0.2"]):
+            while "127.0.0.2" not in clock.begun:
+                clock.serve_next()
+        assert clock.now - came < 0.1
+        assert clock.due - came > 0.6, "the flood must rest for that handshake too"
+
+
+def test_many_light_addresses_keep_to_the_share_and_leave_turns_to_a_floods_patient_clients(monkeypatch, clock):
+    began, light = clock.now, [f"127.0.0.{number}" for number in range(2, 152)]
+    with crowd(monkeypatch, clock.shake_hands, ["127.0.0.1"] * 230, True) as handshakes:
+        while clock.now < began + 5:
+            clock.serve_next()
+        before = len(clock.begun)
+        with joining(handshakes, light):
+            while len(clock.begun) < before + 280:
+                clock.serve_next()
+    assert clock.begun[before:][:40].count("127.0.0.1") == 20
+    assert 0.02 * len(clock.begun) < 0.05 * (clock.now - began) + 2.1 * BURST_S
+
+
+def test_turning_senders_away_does_not_make_each_rest_longer(monkeypatch, clock):
+    with crowd(monkeypatch, clock.shake_hands, ["127.0.0.1"] * 40, True) as handshakes:
+        while len(handshakes):
+            assert clock.due - clock.now < 0.5
+            clock.now = clock.due
+            handshakes.put_last("127.0.0.9")
+            clock.serve_next()

@@ -84,10 +84,13 @@ class Line:
     def is_heavy(self, client: Hashable) -> bool:
         return self._counts.get(client, 0) > _LIGHT_COUNT
 
-    def pop_newest(self, only_light: bool = False) -> Arrival | None:
+    def has_light(self) -> bool:
         while self.light and self.is_heavy(self.light[-1].client):
             bisect.insort(self.heavy, self.light.pop(), key=_AT)
-        queue = self.light if self.light or only_light else self.heavy
+        return bool(self.light)
+
+    def pop_newest(self, only_light: bool = False) -> Arrival | None:
+        queue = self.light if self.has_light() or only_light else self.heavy
         return queue.pop() if queue else None
 
     def pop_older(self, moment: float) -> Arrival | None:

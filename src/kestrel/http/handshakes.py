@@ -26,6 +26,8 @@ SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 20
 BURST_S = 1.0
 """So much can be saved up, so that a gateway's senders can all reconnect even while it is overloaded."""
 _SLICE_S = TARGET_S / 2
+_TICK_S = 0.001
+"""The loop's timers can fire this much early."""
 _PATIENT_S = 4.0
 """Those that are still there after this long get every other turn, so that a stream of newcomers can't starve them."""
 _CROWD, _CROWDED_S = 16, 3.0
@@ -48,12 +50,32 @@ class _Handshake:
     is_answered: bool = False
     """The dear part is done, and its client may already be waiting for a request's answer."""
     is_complete: bool = False
+    is_light: bool = False
+    """It had its turn while a light address waited."""
+
+
+class _Budget:
+    """Time that some handshakes may take."""
+
+    def __init__(self) -> None:
+        self.rest_until, self._saved_s, self._counted_at = 0.0, BURST_S, 0.0
+
+    def spend(self, seconds: float, share: float, began: float, now: float) -> None:
+        seconds = min(seconds, 4 * _SLICE_S)  # A longer slice held a pause of the process.
+        self.save(BURST_S, share, now)
+        self._saved_s -= seconds
+        self.rest_until = max(max(self.rest_until, began) + seconds / SHARE, now - self._saved_s / share)
+
+    def save(self, most_s: float, share: float, now: float) -> None:
+        self._saved_s, self._counted_at = min(most_s, self._saved_s + share * (now - self._counted_at)), now
 
 
 class Handshakes:
     """Light addresses go first, and then the newest, who are least likely to give up.
 
     One that has been answered is finished at once. That time counts against the share too.
+
+    Heavy addresses rest for the time that all have taken. Light ones rest only for their own, and so never for a flood.
     """
 
     def __init__(self, context: ssl.SSLContext, adopt: Adopt, is_overloaded: Callable[[], bool]) -> None:
@@ -65,7 +87,8 @@ class Handshakes:
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
         self._timer: asyncio.Handle | None = None
-        self._rest_until, self._saved_s, self._served_at, self._is_oldests_turn = 0.0, BURST_S, 0.0, False
+        self._budget, self._light_budget = _Budget(), _Budget()
+        self._is_oldests_turn = self._is_lights_turn = False
 
     def __len__(self) -> int:
         return len(self._all)
@@ -77,7 +100,8 @@ class Handshakes:
     def put_last(self, address: str) -> None:
         """For a sender that was turned away. A gateway that does so has no use for a burst of others."""
         self._new.make_heavy(address)
-        self._saved_s, self._served_at = min(0.0, self._saved_s), time.monotonic()
+        for budget in self._budget, self._light_budget:
+            budget.save(0.0, self._share(), time.monotonic())
 
     def drop_overdue(self, now: float) -> None:
         for handshake in [each for each in self._all if each.deadline < now]:
@@ -95,7 +119,7 @@ class Handshakes:
         else:
             client, now = handshake.client, time.monotonic()
             self._new.add(Arrival(now - waited_s(client), partial(self._take, handshake), address_of(client)), now)
-        if self._timer is None or handshake.is_answered:
+        if self._timer is None or handshake.is_answered or self._new.has_light():
             self._plan()
 
     def _plan(self) -> None:
@@ -104,20 +128,29 @@ class Handshakes:
         wait_s = 0.0 if self._answered else self._rest_until - time.monotonic()
         self._timer = asyncio.get_running_loop().call_later(wait_s, self._serve)
 
+    @property
+    def _rest_until(self) -> float:
+        return (self._light_budget if self._new.has_light() else self._budget).rest_until
+
+    def _share(self) -> float:
+        return SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE
+
     def _serve(self) -> None:
-        began, self._timer = time.monotonic(), None
-        has_rested = not self._answered or began >= self._rest_until
-        while (now := time.monotonic()) < began + _SLICE_S:
+        now = began = time.monotonic()
+        light_s, self._timer = 0.0, None
+        while now < began + _SLICE_S:
             if self._answered:
+                self._is_lights_turn = self._answered[0].is_light
                 self._take(self._answered.popleft(), False)
-            elif has_rested and (arrival := self._next_new(now)):
-                arrival.take(False)
             else:
-                break
-        spent_s = min(now - began, 4 * _SLICE_S)  # A longer slice held a pause of the process.
-        share = SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE
-        self._saved_s, self._served_at = min(BURST_S, self._saved_s + share * (now - self._served_at)) - spent_s, now
-        self._rest_until = max(max(self._rest_until, began) + spent_s / SHARE, now - self._saved_s / share)
+                self._is_lights_turn = self._new.has_light()
+                if began + _TICK_S < self._rest_until or not (arrival := self._next_new(now)):
+                    break
+                arrival.take(False)
+            before, now = now, time.monotonic()
+            light_s += (now - before) * self._is_lights_turn
+        self._budget.spend(now - began, share := self._share(), began, now)
+        self._light_budget.spend(light_s, share, began, now)
         if self._answered or self._new:
             self._plan()
 
@@ -132,6 +165,7 @@ class Handshakes:
             self._drop(handshake)
         else:
             self._is_oldests_turn ^= not handshake.is_answered
+            handshake.is_light = self._is_lights_turn
             self._advance(handshake)
 
     def _advance(self, handshake: _Handshake) -> None:
