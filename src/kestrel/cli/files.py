@@ -233,8 +233,8 @@ async def _load(
                     await loader.claim(named, args.from_line, spool, args.imported_before)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
-        except (KestrelError, OSError, asyncio.CancelledError):
-            _explain_stop(loader, sources)
+        except (KestrelError, OSError, asyncio.CancelledError) as error:
+            _explain_stop(loader, sources, error)
             raise
     seconds = time.monotonic() - began
     if args.json:
@@ -254,14 +254,21 @@ async def _load(
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
 
 
-def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
-    if not loader.sending:
+def _explain_stop(loader: Loader, sources: Sequence[Source], cause: BaseException) -> None:
+    stopped = f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe."
+    if loader.has_lost:
+        note("The cluster has lost events that it had taken, as in a restore. Send every file again, from its start.")
+    elif isinstance(cause, KestrelError) and not isinstance(cause, Invalid):
+        # A cluster that is gone, or that no longer takes the token, may be restored without what it had taken.
+        if loader.saved or loader.pending:
+            note(stopped)
+    elif not loader.sending:
         note("Everything was sent and is durable. The cluster counts what is pending whether or not anyone waits.")
     elif loader.saved or loader.pending:
         index, line = loader.resume_at
         first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "
-        shortcut = f" To skip what was sent, {first}add --from-line {line}"
-        note(f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe.{shortcut}")
+        unless = "If the cluster has not been restored and loses no data, you can skip what was sent"
+        note(f"{stopped} {unless}: {first}add --from-line {line}")
 
 
 async def _show_progress(loader: Loader, sources: Sequence[Source]) -> None:

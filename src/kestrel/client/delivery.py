@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -50,8 +51,11 @@ def encode_event(event: Event) -> bytes:
             return line
         members = event if isinstance(event, dict) else dict(event)
         for name, value in members.items():
-            if isinstance(name, _BINARY) or (isinstance(value, _BINARY) and name in _FIELDS):
-                raise Invalid(f"the field {name!r} is given in bytes; decode them to text")
+            if isinstance(name, _BINARY) or isinstance(value, _BINARY):
+                if isinstance(name, _BINARY) or name in _FIELDS:
+                    raise Invalid(f"the field {name!r} is given in bytes; decode them to text")
+                with suppress(UnicodeDecodeError):  # As Base64, text would miss its sum or view.
+                    members = {**members, name: bytes(value).decode()}
         return msgspec.json.encode(members)
     except (TypeError, ValueError, msgspec.DecodeError) as error:
         raise Invalid(f"an event must be a mapping of values that JSON can hold: {error}") from error

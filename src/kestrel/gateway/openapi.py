@@ -253,6 +253,10 @@ OPERATIONS = {
         "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
     ),
     "GET /v1/types": Operation("List the types of event that the cluster takes", record(types=array(TEXT))),
+    "GET /v1/measured-fields": Operation(
+        "List the fields that sums and views read",
+        record(sums=array(record(field=TEXT, types=array(TEXT))), views=array(TEXT)),
+    ),
     "GET /v1/settings": Operation(
         "Read lateness and retention, and who changed them",
         record(

@@ -122,6 +122,7 @@ class Claimant:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
             comparison = Comparison(answer.source, source.mapping)
+            source.was_taken = comparison.was_taken
             self._parts[source] = await self._spool_all(source, parts, answer, comparison)
             return comparison.finish(source.row_ids)
         except Conflict as error:
@@ -135,7 +136,7 @@ class Claimant:
     ) -> list[Part]:
         def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
             now = answer.after(round(1000 * (monotonic() - self._answered_at)))  # A pipe may take hours.
-            events, hashes = hashed(part, now, source.mapping.added_types or ())
+            events, hashes = hashed(part, now, source.mapping, comparison.was_taken)
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
         spooled: list[Part] = []

@@ -8,7 +8,7 @@ import csv
 from collections import Counter, deque
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import islice
+from itertools import compress, islice, takewhile
 from statistics import median_low
 
 import numpy as np
@@ -30,7 +30,10 @@ WIDEST_PATTERN = 1000
 """The most repetitions that Arrow's regular expressions take."""
 
 
-def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_header: bool) -> Iterator[Rows]:
+def read_delimited(
+    text: Text, mapping: Mapping, delimiter: str | None, has_header: bool, was_taken: Mask
+) -> Iterator[Rows]:
+    """The rows that a source has taken must read as they did, whatever has been appended."""
     head = text.read_lines(256 * KIB)
     if not head.strip():
         return
@@ -39,11 +42,14 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
     if has_header:
         skipped, delimiter, names = _find_header(lines, delimiters, mapping)
     else:
-        skipped, (delimiter, width) = 0, _steadiest(lines, delimiters)
+        whole_rows = takewhile(lambda line: line.count('"') % 2 == 0, lines)
+        taken = [*compress((line for line in whole_rows if line.strip(' "\r' + "".join(delimiters))), was_taken)]
+        skipped, (delimiter, width) = 0, _steadiest(taken or lines, delimiters)
+        width = min((len(_cells(line, delimiter)) for line in taken), default=width)
         names = [str(number + 1) for number in range(width)]
         mapping.check_columns(names, "in a file without a header")
     text.give_back(head.split("\n", skipped)[-1])
-    table = _Table(text, delimiter, names, mapping, _usual_width(lines[skipped:], delimiter))
+    table = _Table(text, delimiter, names, mapping, _usual_width(lines[skipped:], delimiter), len(was_taken) > 0)
     above = [*table.rows_among_titles(lines[: max(0, skipped - 1)])]
     while True:
         first, piece = text.line, text.read_lines()
@@ -124,7 +130,10 @@ def _usual_width(lines: list[str], delimiter: str) -> int:
 
 
 class _Table:
-    def __init__(self, text: Text, delimiter: str, names: list[str], mapping: Mapping, usual_width: int) -> None:
+    def __init__(
+        self, text: Text, delimiter: str, names: list[str], mapping: Mapping, usual_width: int, is_known: bool
+    ) -> None:
+        self._is_known = is_known
         self._text = text
         self._mapping = mapping
         self._delimiter = delimiter
@@ -189,7 +198,7 @@ class _Table:
     def _parse_odd(self, piece: str, first: int, is_regular: Mask) -> Rows:
         """The rows that begin on the other lines. It clears `is_regular` for the later lines of such a row."""
         waiting, number = deque(piece.split("\n")[:-1]), first
-        numbers, rows, rejects = [], [], []
+        numbers, rows, rejects, too_wide = [], [], [], {}
         for start in (first + np.flatnonzero(~is_regular)).tolist():
             if start < number:
                 continue
@@ -207,13 +216,13 @@ class _Table:
                 )
                 rejects.append(_misplaced(Reject(number, reason, "\n".join(islice(waiting, used))), self._mapping))
             elif any(map(str.strip, cells)):
-                if self._fits(cells):
+                if self._is_known and len(cells) > self._most_width and not self._has_text_past_header(cells):
+                    too_wide[number] = self._why_unfit(cells)
+                if self._fits(cells) or number in too_wide:
                     numbers.append(number)
                     rows.append(self._padded(cells))
                 else:
-                    reason = f"has {len(cells)} column{'s' * (len(cells) != 1)}, not {self._least_width}"
-                    hint = f"; put quotes around text that holds {self._delimiter!r}"
-                    rejects.append(Reject(number, reason + hint * (len(cells) > self._least_width), line))
+                    rejects.append(Reject(number, self._why_unfit(cells), line))
             is_regular[number - first : number - first + used] = False
             number += used
             for _ in range(used):
@@ -221,7 +230,11 @@ class _Table:
         self._text.give_back(
             "".join(line + "\n" for line in islice(waiting, max(0, first + len(is_regular) - number), None))
         )
-        return Rows.of_cells(numbers, self._names, rows, rejects)
+        return replace(Rows.of_cells(numbers, self._names, rows, rejects), flaws=too_wide)
+
+    def _why_unfit(self, cells: list[str]) -> str:
+        hint = f"; put quotes around text that holds {self._delimiter!r}" * (len(cells) > self._least_width)
+        return f"has {len(cells)} column{'s' * (len(cells) != 1)}, not {self._least_width}{hint}"
 
     def _padded(self, cells: list[str]) -> list[str]:
         return (cells + [""] * len(self._names))[: len(self._names)]
@@ -243,9 +256,10 @@ class _Table:
         return bool(len(self._mapping.convert(rows).lines))
 
     def _fits(self, cells: list[str]) -> bool:
-        return self._least_width <= len(cells) <= self._most_width and not any(
-            map(str.strip, cells[len(self._names) :])
-        )
+        return self._least_width <= len(cells) <= self._most_width and not self._has_text_past_header(cells)
+
+    def _has_text_past_header(self, cells: list[str]) -> bool:
+        return any(map(str.strip, cells[len(self._names) :]))
 
     def _quoted(self, waiting: deque[str]) -> tuple[list[str] | None, int]:
         """The row that starts on the first waiting line, and how many lines it takes."""

@@ -5,7 +5,6 @@ never been sent, so it may be mended. The hashes here are stored, so they must b
 """
 
 import zlib
-from collections.abc import Sequence
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -17,6 +16,7 @@ from numpy.typing import NDArray
 from kestrel.counting.text import Text, hash_keys
 from kestrel.errors import Conflict, Invalid
 from kestrel.loading.mapping import Mapping
+from kestrel.loading.measures import fitted
 from kestrel.loading.rowids import RowIds, numbers_in
 from kestrel.loading.rows import Events, Integers, Mask, Reject
 from kestrel.loading.source import Part
@@ -28,6 +28,7 @@ Hashes = NDArray[np.uint64]
 
 _FIXED_FLAGS = ("--set", "--tz", "--shift")
 """Other flags may change, as long as the events of the taken rows don't. That is one way to mend rejected rows."""
+_HEADER = "header"
 
 
 class Hashed(NamedTuple):
@@ -40,14 +41,14 @@ class Hashed(NamedTuple):
     events: Hashes
     advertisers: Hashes
     times: Integers
-    is_timely: Mask
-    """Whether the cluster would take its time."""
+    is_sent: Mask
+    """False if it is rejected now, as for its time. An earlier import may have taken it all the same."""
 
 
-def hashed(part: Part, answer: Answer, added_types: Sequence[str] = ()) -> tuple[Events, Hashed]:
+def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tuple[Events, Hashed]:
     """Also returns the events to send. It rejects those that the cluster would, so that their rows aren't taken."""
     events = part.convert()
-    columns, valid, reasons = events.decoded(added_types)
+    columns, valid, reasons = events.decoded(mapping.added_types or ())
     placed = columns.to_arrow(("id", "type", "advertiser", "campaign", "time"))
     numbers = numbers_in(placed["id"].combine_chunks())
     rows = hash_keys(*(Text.from_arrow(each.combine_chunks()) for each in placed.columns))[:, 0]
@@ -56,11 +57,22 @@ def hashed(part: Part, answer: Answer, added_types: Sequence[str] = ()) -> tuple
     clock, is_old, is_new = format_time(answer.clock), columns.time < answer.oldest, columns.time > answer.newest
     too_old = dict.fromkeys(valid[is_old].tolist(), f"time is older than retention, by the cluster's clock, {clock}")
     too_new = dict.fromkeys(valid[is_new].tolist(), f"time is in the future, by the cluster's clock, {clock}")
-    whole, advertisers = hash_keys(Text.from_arrow(events.json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
+    json = (part.convert_for_digest() if part.convert_for_digest else events).json
+    whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
+    events, flawed = fitted(events, mapping, part.flaws)
+    for index in valid[_among(was_taken, numbers - 1)].tolist() if flawed else ():
+        flawed.pop(index, None)  # It is too late to mend it.
+    reasons = reasons | too_old | too_new | flawed
     return (
-        events.without(reasons | too_old | too_new),
-        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, ~(is_old | is_new)),
+        events.without(reasons),
+        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, ~np.isin(valid, [*reasons])),
     )
+
+
+def _among(taken: Mask, indexes: Integers) -> Mask:
+    is_among = indexes < len(taken)
+    is_among[is_among] = taken[indexes[is_among]]
+    return is_among
 
 
 class _Digest:
@@ -91,26 +103,25 @@ class Comparison:
         self._known = known
         self._salt = b"" if mapping.id_salt is None else _digest_of(mapping.id_salt)
         self._flags = {flag: _digest_of(value) for flag, value in mapping.flags().items() if value}
-        before = known.flags if known else self._flags
+        before = {flag: each for flag, each in known.flags.items() if flag.startswith("--")} if known else self._flags
         self._other_flags = sorted({flag for flag, _ in before.items() ^ self._flags.items()})
         if known and known.salt != self._salt:
             raise Conflict(f"it was imported with {'another' if known.salt else 'no'} --id-salt")
         for flag in _FIXED_FLAGS:
             if flag in self._other_flags:
                 raise Conflict(f"it was imported with {'another' if flag in before else 'no'} {flag}")
-        self._was_taken = _taken_by(known)
+        self.was_taken = _taken_by(known)
         self._taken = bytearray()
         """A byte for each row."""
-        self._old, self._new = _Digest(len(self._was_taken)), _Digest()
+        self._old, self._new = _Digest(len(self.was_taken)), _Digest()
         self._block_lines = np.zeros(BLOCKS, np.int64)
         """The line of each block's first row, if that was taken."""
         self._spans = np.zeros(0, SPAN)
         self._last_reject: Reject | None = None
 
     def add(self, part: Hashed, rejects: list[Reject]) -> None:
-        was_taken = part.indexes < len(self._was_taken)
-        was_taken[was_taken] = self._was_taken[part.indexes[was_taken]]
-        is_taken = was_taken | part.is_timely
+        was_taken = _among(self.was_taken, part.indexes)
+        is_taken = was_taken | part.is_sent
         self._old.add(part, was_taken)
         self._new.add(part, is_taken)
         blocks, places = np.divmod(part.indexes, self._old.block_rows)
@@ -125,6 +136,7 @@ class Comparison:
         known, taken = self._known, self._taken_among(ids.rows)
         if known:
             self._compare(known, taken)
+            self._compare_headers(known, ids)
         if not taken.any():
             return None
         if len(rejected := zlib.compress(np.packbits(~taken).tobytes())) > REJECTED_BYTES:
@@ -132,9 +144,10 @@ class Comparison:
         self._new.cover(ids.rows)
         first_rows = tuple(dict.fromkeys([ids.seed, ids.first_row]))
         digests = self._new.blocks.tobytes(), self._new.events.tobytes()
-        fingerprint = Fingerprint(1, first_rows, self._salt, self._flags, ids.rows, rejected, *digests)
+        flags = self._flags | {_HEADER: _digest_of(ids.headers)}
+        fingerprint = Fingerprint(1, first_rows, self._salt, flags, ids.rows, rejected, *digests)
         if known:
-            is_same = np.array_equal(taken, self._was_taken)
+            is_same = np.array_equal(taken, self.was_taken)
             fingerprint = known if is_same else replace(fingerprint, version=known.version + 1)
         first, last = int(self._spans["first"].min()), int(self._spans["last"].max())
         return wire.Source(fingerprint, first, last, self._spans.tobytes())
@@ -146,7 +159,7 @@ class Comparison:
     def _compare(self, known: Fingerprint, taken: Mask) -> None:
         if len(taken) < known.rows:
             raise Conflict(f"it is shorter, with {len(taken):,} rows where the source has {known.rows:,}")
-        if self._last_reject and len(taken) == known.rows and self._was_taken[-1] and not taken[-1]:
+        if self._last_reject and len(taken) == known.rows and self.was_taken[-1] and not taken[-1]:
             line, reason = self._last_reject.line, self._last_reject.reason  # An editor may have cut the last line end.
             raise Conflict(f"line {line:,} was imported, and is now rejected: {reason}")
         flags = " or ".join(self._other_flags)
@@ -156,9 +169,14 @@ class Comparison:
         if flags and self._old.events.tobytes() != known.events:
             raise Conflict(f"another {flags} changes the events of rows that were imported")
 
+    def _compare_headers(self, known: Fingerprint, ids: RowIds) -> None:
+        may_differ = ids.headers and known.flags.get(_HEADER) != _digest_of(ids.headers)  # Release 0.5.0 noted none.
+        if may_differ and self._old.events.tobytes() != known.events:
+            raise Conflict("its columns have other names than when its rows were imported")
+
     def _place_of(self, block: int) -> str:
         size, line = self._old.block_rows, self._block_lines[block]
-        first, last = block * size + 1, min((block + 1) * size, len(self._was_taken))
+        first, last = block * size + 1, min((block + 1) * size, len(self.was_taken))
         place = f"row {first:,}" + (f" (line {line:,})" if line else "")
         return place if first == last else f"{place} or another up to row {last:,}"
 

@@ -147,7 +147,7 @@ def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, st
 
 def _cleaned(events: Events, spelling: Spelling) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
-    changes: dict[int, dict[str, str]] = {}
+    changes: dict[int, dict[str, str | None]] = {}
     reasons: dict[int, str] = {}
     for columns, indexes in _of_any_type(events):
         faults = Faults()
@@ -163,14 +163,15 @@ def _cleaned(events: Events, spelling: Spelling) -> Events:
                 for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
                     changes.setdefault(index, {})[name] = text
         reasons |= {int(indexes[row]): reason for row, reason in faults.reasons.items()}
-    return _changed(events, changes).without(reasons)
+    return changed(events, changes).without(reasons)
 
 
-def _changed(events: Events, changes: dict[int, dict[str, str]]) -> Events:
+def changed(events: Events, changes: dict[int, dict[str, str | None]]) -> Events:
     """With other values for some fields of the events at these indexes."""
     if not changes:
         return events
     lines = events.json.to_pylist()
     for index, change in changes.items():
-        lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
+        with suppress(msgspec.DecodeError, RecursionError):  # The cluster says what is wrong with it.
+            lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
     return Events(events.lines, pa.array(lines, pa.string()), events.rejects)

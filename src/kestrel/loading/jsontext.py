@@ -46,13 +46,22 @@ def _values(column: pa.Array) -> tuple[str, pa.Array]:
     kind = column.type
     if pa.types.is_string(kind):
         return '"', _escaped(column)
-    if pa.types.is_floating(kind):
-        return "", pc.if_else(pc.is_finite(column), column.cast(pa.string()), None)
-    if pa.types.is_integer(kind) or pa.types.is_boolean(kind) or pa.types.is_decimal(kind):
-        return "", column.cast(pa.string())
+    if (
+        pa.types.is_floating(kind)
+        or pa.types.is_integer(kind)
+        or pa.types.is_boolean(kind)
+        or pa.types.is_decimal(kind)
+    ):
+        return "", numbers(column)
     if pa.types.is_temporal(kind):
         return '"', column.cast(pa.string())
     return "", pa.array([None if value is None else dumps(value) for value in column.to_pylist()], pa.string())
+
+
+def numbers(column: pa.Array) -> pa.Array:
+    """A float gets the fewest digits that tell it from others of its width. One that is not finite becomes null."""
+    text = column.cast(pa.string())
+    return pc.if_else(pc.is_finite(column), text, None) if pa.types.is_floating(column.type) else text
 
 
 def _escaped(text: pa.Array) -> pa.Array:

@@ -1,9 +1,10 @@
 """Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
 
 import asyncio
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from typing import Any
 
 from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel
@@ -15,9 +16,10 @@ from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
 from kestrel.loading.duplicates import Duplicates
+from kestrel.loading.measures import fitted
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject
-from kestrel.loading.source import Part, Source, read_next, usable_parts
+from kestrel.loading.source import Part, Source, check_start, parts_from, read_next
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -35,10 +37,12 @@ class Loader:
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
-        self._parts_of: Callable[[Source, int], Iterator[Part]] = usable_parts
+        self._claimant: Claimant | None = None
         self.rejects = rejects
         self.claiming = False
         self.sending = True
+        self.has_lost = False
+        """Whether the cluster has lost something that it had taken from this run, as in a restore."""
 
     @property
     def saved(self) -> int:
@@ -54,14 +58,21 @@ class Loader:
         return min([*self._unfinished, self._next])
 
     async def learn_settings(self, sources: Sequence[Source]) -> None:
-        """Call this first. It says which rows are duplicates, and which types the sources may have."""
-        window = await self._client.transport.call(Request("GET", "/v1/dedup-window"), self._patience)
-        self._duplicates.set_window(window.json()["milliseconds"])
-        with suppress(NotFound):  # Release 0.4.0 has no added types.
-            types = (await self._client.transport.call(Request("GET", "/v1/types"), self._patience)).json()["types"]
-            added = tuple(name for name in types if name not in BUILT_IN_TYPES)
-            for source in sources:
-                source.mapping = replace(source.mapping, added_types=added)
+        """Call this first. It says which rows are duplicates, and what the cluster counts."""
+        self._duplicates.set_window((await self._get("/v1/dedup-window"))["milliseconds"])
+        await self._learn_fields(sources)
+
+    async def _learn_fields(self, sources: Sequence[Source]) -> None:
+        added, summed, viewed = (), {}, ()
+        with suppress(NotFound):  # Release 0.4.0 has neither path, and 0.5.0 only the first.
+            added = tuple(name for name in (await self._get("/v1/types"))["types"] if name not in BUILT_IN_TYPES)
+            fields = await self._get("/v1/measured-fields")
+            summed, viewed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}, tuple(fields["views"])
+        for source in sources:
+            source.mapping = replace(source.mapping, added_types=added, summed=summed, viewed=viewed)
+
+    async def _get(self, path: str) -> Any:
+        return (await self._client.transport.call(Request("GET", path), self._patience)).json()
 
     async def claim(self, sources: dict[str, Source], from_line: int, spool: Spool, imported_before: bool) -> None:
         """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
@@ -71,7 +82,7 @@ class Loader:
             await claimant.claim(sources, from_line)
         except (Conflict, Invalid) as error:
             raise type(error)(f"{error}. Nothing was sent") from error
-        self._parts_of, self.claiming = claimant.parts, False
+        self._claimant, self.claiming = claimant, False
         for source in sources.values():
             source.bytes_read = 0
 
@@ -85,18 +96,26 @@ class Loader:
                 following.cancel()
 
     async def _follow_receipts(self) -> None:
-        while self.sending:
-            await self._receipts.collect()
-            await asyncio.sleep(POLL_S / 5 if not self.pending else POLL_S)
-        await self._receipts.settle()
+        try:
+            while self.sending:
+                await self._receipts.collect()
+                await asyncio.sleep(POLL_S / 5 if not self.pending else POLL_S)
+            await self._receipts.settle()
+        except (Conflict, NotFound):
+            self.has_lost = True
+            raise
 
     async def _send_all(self, sources: Sequence[Source]) -> None:
         slots = asyncio.Semaphore(self._concurrency)
         async with task_group() as tasks:
             for index, source in enumerate(sources):
                 self._next = max(self._next, (index, 1))
-                parts = self._parts_of(source, self._next[1])
+                parts = (self._claimant.parts if self._claimant else parts_from)(source, self._next[1])
                 while part := await read_next(parts):
+                    if source.size is None and not self._claimant:  # A pipe may outlast any setting.
+                        await self._learn_fields([source])
+                    if part.is_first:
+                        await asyncio.to_thread(check_start, source, part)
                     await slots.acquire()
                     while self._receipts.full:
                         await asyncio.sleep(POLL_S)
@@ -107,6 +126,9 @@ class Loader:
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
+        if source.mapping.measured and not self._claimant:
+            events, reasons = await asyncio.to_thread(fitted, events, source.mapping, part.flaws)
+            events = events.without(reasons)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())

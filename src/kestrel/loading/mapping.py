@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -49,6 +50,12 @@ class Mapping:
     """Gives a file made ids of its own."""
     added_types: tuple[str, ...] | None = ()
     """Those that the cluster has. None leaves it to the cluster to reject the others."""
+    summed: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    """The fields that the cluster sums, and for which types."""
+    viewed: tuple[str, ...] = ()
+    """The fields of its views."""
+    for_digest: bool = False
+    """Gives the events of which sources store a digest. Those may depend on neither the cluster nor the release."""
 
     def __post_init__(self) -> None:
         if "id" in self.constants:
@@ -92,6 +99,23 @@ class Mapping:
         needed = {key for name, keys in self.sources.items() if name in (*REQUIRED, *self.columns) for key in keys}
         return needed | ({column_key(self.click_column)} if self.click_column else set())
 
+    @property
+    def measured(self) -> set[str]:
+        return {*self.summed, *self.viewed} - {*FIELDS}
+
+    @property
+    def also_kept(self) -> set[str]:
+        """The keys of the columns that stay in an event, although a field reads them or unmapped ones are dropped."""
+        keys = set(map(column_key, self.measured))
+        if not self.drop_unmapped:
+            keys &= self.read_keys
+        return set() if self.for_digest else keys - set(map(column_key, [*FIELDS, *self.columns, *self.constants]))
+
+    def is_own_digest(self, keys: Iterable[str]) -> bool:
+        """Whether `for_digest` changes nothing for a text table with these columns."""
+        names = (*keys, *self.columns, *self.constants)
+        return not (self.also_kept or any(name.startswith("source_") for name in names))
+
     def flags(self) -> dict[str, object]:
         """What each flag says, in a form that doesn't depend on how it was typed. Sources store digests of these."""
         return {
@@ -113,29 +137,38 @@ class Mapping:
                 f"no column is named {' or '.join(missing)} {where}, which has {', '.join(map(shown, names[:30]))}; "
                 + advice_on(missing)
             )
-        if twice := sorted(key for key in self.read_keys if keys.count(key) > 1):
+        if twice := sorted(key for key in {*self.read_keys, *map(column_key, self.measured)} if keys.count(key) > 1):
             raise Invalid(f"two columns are named {twice[0]} {where}; rename one")
 
-    def kept_name(self, name: str) -> str:
-        """The name under which an unmapped column is kept. It must not be taken for a field."""
-        return f"source_{name}" if name in FIELDS or name in self.columns or name in self.constants else name
+    def kept_name(self, name: str, keys: Collection[str]) -> str:
+        """The name under which an unmapped column is kept. It must not be a field's, or among its row's other keys."""
+        fields = (*FIELDS, *self.columns, *self.constants)
+        if name not in fields:
+            return name
+        kept = f"source_{name}"
+        while not self.for_digest and (kept in fields or column_key(kept) in keys):
+            kept = f"source_{kept}"
+        return kept
 
     def convert(self, rows: Rows) -> Events:
         if not len(rows.lines):
             return Events(rows.lines, pa.array([], pa.string()), rows.rejects)
         faults = Faults()
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
-        members = self._fields({column_key(name): column for name, column in plain.items()}, rows, faults)
-        if not self.drop_unmapped:
-            read = self.read_keys
-            for name, column in plain.items():
-                if column_key(name) not in read:
-                    kept = values.as_kept(column)
-                    members[self.kept_name(name)] = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
+        by_key = {column_key(name): column for name, column in plain.items()}
+        members = self._fields(by_key, rows, faults)
+        kept_keys = set() if self.drop_unmapped else by_key.keys() - self.read_keys
+        if rows.rest is None:
+            kept_keys |= self.also_kept
+        for name, column in plain.items():
+            if column_key(name) in kept_keys:
+                kept = column if self.for_digest else values.as_kept(column)
+                kept = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
+                members[self.kept_name(name, by_key)] = kept
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False
-        order, rest = np.flatnonzero(good), None if self.drop_unmapped else rows.rest
+        order, rest = np.flatnonzero(good), rows.rest
         if clicked is not None:
             order = np.repeat(order, 1 + clicked[order])
         if clicked is not None or faults.reasons:
@@ -172,7 +205,8 @@ class Mapping:
     def _field(self, name: str, columns: list[pa.Array], faults: Faults) -> pa.Array:
         if name == "time" and len(columns) == 1 and pa.types.is_timestamp(columns[0].type):
             return columns[0]
-        written = [values.as_text(name, column, faults) for column in columns]
+        as_text = values.as_text if name in FIELDS else partial(values.as_kept_text, for_digest=self.for_digest)
+        written = [as_text(name, column, faults) for column in columns]
         parts = [self._spelled(name, each) for each in written]
         if self._rejects_changes(name):
             for before, after in zip(written, parts, strict=True):

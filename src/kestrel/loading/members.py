@@ -16,7 +16,7 @@ from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.text import Text
 from kestrel.loading import jsontext
 from kestrel.loading.mapping import NAMES, Mapping
-from kestrel.loading.rows import Events, Integers, Rows, column_key, layout_of, mask_of
+from kestrel.loading.rows import Events, Integers, Mask, Rows, column_key, layout_of, mask_of
 
 _UNREADABLE = (msgspec.DecodeError, ArithmeticError, RecursionError)
 _object = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
@@ -26,7 +26,7 @@ _value = msgspec.json.Decoder(float_hook=Decimal).decode
 def to_rows(events: Events, mapping: Mapping) -> Rows:
     """A key may be a path, such as `device.ip`."""
     reader, (lines, mended) = _Reader(), _mend_half_pairs(events.json)
-    members = _Members(lines, arrays=False)
+    members = Members(lines, arrays=False)
     for row in members.unread.tolist():
         reader.reasons[row] = f"is not a JSON object: {_why_unread(lines[row].as_py())}"
     found = reader.find(members, {key: key for key in mapping.read_keys})
@@ -67,7 +67,7 @@ def _why_unread(line: str) -> str:
     return "nested too deeply"
 
 
-class _Members:
+class Members:
     """Those of a column of JSON objects, in order. With `arrays`, an array's items are named by their indexes."""
 
     def __init__(self, objects: pa.Array, arrays: bool) -> None:
@@ -89,9 +89,14 @@ class _Members:
         is_spelling = np.array([each == wanted for each in self._keys], np.bool_)
         members = np.flatnonzero(is_spelling.take(self._codes))
         if np.count_nonzero(is_spelling) > 1:
-            is_exact, rows = np.array([name == key for name in self._names])[self._codes[members]], self.rows[members]
+            is_exact, rows = self.are_named(members, key), self.rows[members]
             members = members[is_exact | ~np.isin(rows, rows[is_exact])]
         return members
+
+    def are_named(self, members: Integers, name: str) -> Mask:
+        """Exactly so."""
+        is_named: Mask = np.array([each == name for each in self._names], np.bool_)[self._codes[members]]
+        return is_named
 
     def column(self, members: Integers, take: bool) -> pa.Array:
         """Their values as JSON, with null for each other object. `rest` leaves out those that were taken."""
@@ -102,9 +107,19 @@ class _Members:
 
     def rest(self, mapping: Mapping) -> pa.Array:
         """`Rows.rest`."""
-        left = np.flatnonzero(~self._is_taken).astype(np.int32)
-        openings = pa.array([f",{jsontext.dumps(mapping.kept_name(name))}:" for name in self._names], pa.string())
-        parts = openings.take(self._codes[left]), self._values.take(left).to_arrow(), pa.scalar("", pa.string())
+        also_kept = mapping.also_kept
+        is_left = np.array([key in also_kept for key in self._keys], np.bool_)[self._codes]
+        left = np.flatnonzero(is_left if mapping.drop_unmapped else is_left | ~self._is_taken).astype(np.int32)
+        names, codes = [mapping.kept_name(name, ()) for name in self._names], self._codes[left]
+        keys = set(self._keys)
+        clashing = [code for code, name in enumerate(names) if name != self._names[code] and column_key(name) in keys]
+        for place in np.flatnonzero(np.isin(codes, clashing)).tolist():
+            first, end = self.rows.searchsorted(self.rows[left[place]] + np.arange(2))
+            beside = [self._keys[code] for code in self._codes[first:end]]
+            names.append(mapping.kept_name(self._names[codes[place]], beside))
+            codes[place] = len(names) - 1
+        openings = pa.array([f",{jsontext.dumps(name)}:" for name in names], pa.string())
+        parts = openings.take(codes), self._values.take(left).to_arrow(), pa.scalar("", pa.string())
         offsets, data = layout_of(pc.binary_join_element_wise(*parts))
         starts = offsets[self.rows[left].searchsorted(np.arange(self._size + 1))]
         return pa.StringArray.from_buffers(self._size, pa.py_buffer(starts), pa.py_buffer(data))
@@ -115,7 +130,7 @@ class _Reader:
         self.reasons: dict[int, str] = {}
         """The first thing wrong with each row that must be rejected."""
 
-    def find(self, members: _Members, paths: dict[str, str]) -> dict[str, pa.Array]:
+    def find(self, members: Members, paths: dict[str, str]) -> dict[str, pa.Array]:
         """For each key, what lies at its path in each object.
 
         A path can also be one member's name, dots and all. That wins.
@@ -127,13 +142,13 @@ class _Reader:
                 by_step[step][key] = below_step
         found: dict[str, pa.Array] = {}
         for step, below in by_step.items():
-            found |= self.find(_Members(self._column(members, step, take=False), arrays=True), below)
+            found |= self.find(Members(self._column(members, step, take=False), arrays=True), below)
         for key, path in paths.items():
             own = self._column(members, path, take=True)
             found[key] = pc.coalesce(own, found[key]) if key in found else own
         return found
 
-    def _column(self, members: _Members, key: str, take: bool) -> pa.Array:
+    def _column(self, members: Members, key: str, take: bool) -> pa.Array:
         rows = members.rows[named := members.named(key)]
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             self.reasons.setdefault(row, f"{key} appears twice; send it once")

@@ -13,7 +13,7 @@ from kestrel.limits import MIB
 from kestrel.loading import values
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.paths import Ambiguous, in_column
-from kestrel.loading.rows import Rows, column_key
+from kestrel.loading.rows import Rows, column_key, mask_of
 
 ROWS_IN_BATCH = 16_384
 
@@ -37,14 +37,16 @@ class Parquet:
         for path, root in paths.items():
             self._check_path(path, root)
         if mapping.drop_unmapped and not mapping.make_ids:
-            names = [name for name in names if column_key(name) in mapping.read_keys or name in paths.values()]
+            wanted = mapping.read_keys | mapping.also_kept
+            names = [name for name in names if column_key(name) in wanted or name in paths.values()]
         for batch in self._batches(names):
             lines = np.arange(batch.num_rows, dtype=np.int64) + self._rows_read + 1
             columns = dict(zip(batch.schema.names, batch.columns, strict=True))
             columns |= {path: in_column(columns[root], path.split(".")[1:]) for path, root in paths.items()}
             columns = {name: self._mended(values.plain(column)) for name, column in columns.items()}
             self._rows_read += batch.num_rows
-            yield Rows(lines, columns, paths=paths)
+            flaws = {int(lines[row]): reason for row, reason in _unreadable_measures(columns, mapping).items()}
+            yield Rows(lines, columns, paths=paths, flaws=flaws)
 
     def _batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
         yield from self._file.iter_batches(ROWS_IN_BATCH, columns=names, use_threads=False)
@@ -69,6 +71,18 @@ class Parquet:
             row = pc.index(pc.match_substring(column, "\ufffd"), True).as_py()
             self.bad_line = self.bad_line or self._rows_read + 1 + row
         return column
+
+
+def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict[int, str]:
+    """Text in another encoding would reach its view as Base64."""
+    keys, reasons = set() if mapping.verbatim else set(map(column_key, mapping.measured)), dict[int, str]()
+    keys |= {key for field, own in mapping.sources.items() if column_key(field) in keys for key in own}
+    for name, column in columns.items():
+        if column_key(name) in keys and pa.types.is_binary(column.type):
+            reason = f"{name} is not UTF-8 text, and a sum or view reads it; mend it, or pass --verbatim for Base64"
+            is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
+            reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)
+    return reasons
 
 
 def _root(path: str) -> str:

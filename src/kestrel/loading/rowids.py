@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from kestrel.counting.text import Text, hash_keys, utf8
-from kestrel.loading.rows import Events, Integers, Rows
+from kestrel.loading.rows import Events, Integers, Rows, column_key
 from kestrel.loading.values import each, plain
 
 
@@ -25,6 +25,8 @@ class RowIds:
         self.seed = seed
         """The same, as it was when the source was first imported."""
         self.rows = 0
+        self.headers: list[list[str]] = []
+        """The keys of a table's columns, which ids don't cover. A W3C log may change them."""
 
     def next(self, batch: Rows | Events) -> pa.Array:
         """A rejected row keeps its number, so that mending it moves no other."""
@@ -33,6 +35,9 @@ class RowIds:
         self.rows += count + len(rejected)
         if not count:
             return pa.array([], pa.string())
+        if isinstance(batch, Rows):
+            header = [column_key(name) for name in batch.columns if name not in batch.paths]
+            self.headers += [header] * (self.headers[-1:] != [header])
         contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
         self.first_row = self.first_row or sha256(contents[0].as_py()).digest()
         self.seed = self.seed or self.first_row

@@ -36,6 +36,8 @@ class Rows:
     """The columns that are not the file's own, but parts of them that flags name."""
     decoders: dict[str, Callable[[str], str]] = field(default_factory=dict)
     """For the fields that the format escapes. Any other, such as an id, has the same cells as written."""
+    flaws: dict[int, str] = field(default_factory=dict)
+    """By line, a reason to reject the row that may not have held earlier. A source that has taken the row keeps it."""
 
     @classmethod
     def of_cells(

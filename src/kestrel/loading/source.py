@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, closing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -76,6 +76,11 @@ class Part:
     convert: Callable[[], Events]
     unhashed: NDArray[np.uint64] | None = None
     """See `rowids.unhashed`."""
+    flaws: dict[int, str] = field(default_factory=dict)
+    """As in `Rows`."""
+    convert_for_digest: Callable[[], Events] | None = None
+    """Under `Mapping.for_digest`, if that may give other events."""
+    is_first: bool = False
 
 
 class Source:
@@ -87,6 +92,8 @@ class Source:
         self.mapping = mapping
         self.id_seed = b""
         """`RowIds.seed`, if the cluster knows this source."""
+        self.was_taken = np.zeros(0, np.bool_)
+        """For each of its known rows, whether an import has taken it."""
         self.row_ids = RowIds(mapping.id_salt)
         self._parquet: Parquet | None = None
         self._text: Text | None = None
@@ -118,7 +125,7 @@ class Source:
     def parts(self) -> Generator[Part]:
         self.row_ids = RowIds(self.mapping.id_salt, self.id_seed)
         row_ids = self.row_ids if self.mapping.make_ids else None
-        column = LastColumn(self.mapping)
+        column, is_first = LastColumn(self.mapping), True
         with self._open() as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
@@ -132,8 +139,8 @@ class Source:
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
                     if lines:
                         self.is_empty = False
-                        others = unhashed(batch) if row_ids and isinstance(batch, Rows) else None
-                        yield Part(max(lines), partial(self._convert, batch, doubt), others)
+                        yield self._part(max(lines), batch, doubt, is_first)
+                        is_first = False
             except Invalid as error:
                 is_garbled = self._text and self._bad_line and "\ufffd" in str(error)
                 cause = misencoded(self._bad_line or 0, self._layout.encoding) if is_garbled else error
@@ -142,14 +149,23 @@ class Source:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
             self.bytes_read = self.size or 0
 
+    def _part(self, last_line: int, batch: Rows | Events, doubt: str, is_first: bool) -> Part:
+        convert = partial(self._convert, batch, doubt)
+        others = unhashed(batch) if self.mapping.make_ids and isinstance(batch, Rows) else None
+        flaws = batch.flaws if isinstance(batch, Rows) else {}
+        is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.columns)
+        for_digest = None if is_plain_table else partial(convert, for_digest=True)
+        return Part(last_line, convert, others, flaws, for_digest, is_first)
+
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
             return ""
         column.add(batch)
         return column.doubt() if batch.lines[-1:].tolist() == [self._text.unended_line] else ""
 
-    def _convert(self, batch: Rows | Events, doubt: str) -> Events:
-        events = self.mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self.mapping)
+    def _convert(self, batch: Rows | Events, doubt: str, for_digest: bool = False) -> Events:
+        mapping = replace(self.mapping, for_digest=for_digest)
+        events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
         if isinstance(batch, Rows) and self._text and self._text.unended_line:
             unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
             if batch.ids is not None:
@@ -193,7 +209,7 @@ class Source:
                 return w3c.read_w3c(text, self.mapping)
             case other:
                 delimiter = layout.delimiter or ("\t" if other == "tsv" else None)
-                return read_delimited(text, self.mapping, delimiter, layout.has_header)
+                return read_delimited(text, self.mapping, delimiter, layout.has_header, self.was_taken)
         return batches if self.mapping.is_identity else with_needed_keys(batches, self.mapping)
 
     def _checked(self, file: Any, unpack: Callable[[Any], Any], stack: ExitStack) -> Any:
@@ -220,21 +236,29 @@ class Source:
         return "ndjson" if says_lines else "csv"
 
 
+def parts_from(source: Source, from_line: int) -> Generator[Part]:
+    """The parts that reach that line."""
+    with closing(source.parts()) as parts:
+        yield from (part for part in parts if part.last_line >= from_line)
+
+
 def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
-    """The parts that reach `from_line`. Stops at once if no row at the start of the file can be read.
+    with closing(parts_from(source, from_line)) as parts:
+        for part in parts:
+            check_start(source, part)
+            yield part
+
+
+def check_start(source: Source, part: Part) -> None:
+    """Raises if no row at the start of the file can be read.
 
     That means wrong options rather than bad rows, and one message serves better than a million rejects.
     """
-    with closing(source.parts()) as parts:
-        for index, part in enumerate(parts):
-            if part.last_line < from_line:
-                continue
-            if index == 0:
-                first = part.convert()
-                if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
-                    reject = first.rejects[0]
-                    raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
-            yield part
+    if part.is_first:
+        first = part.convert()
+        if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
+            reject = first.rejects[0]
+            raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
 
 
 async def read_next(parts: Iterator[Part]) -> Part | None:

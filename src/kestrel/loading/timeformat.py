@@ -38,6 +38,7 @@ _UNAMBIGUOUS = (
     r"^(?P<Y>\d{4})[-/.](?P<m>\d\d?)[-/.](?P<d>\d\d?)" + _CLOCK + "$",
     "^" + _WEEKDAY + r"(?P<d>\d\d?)[-/ ]" + _NAMED_MONTH + r"[-/ ](?P<Y>\d{4})" + _CLOCK + "$",
     "^" + _WEEKDAY + _NAMED_MONTH + r" (?P<d>\d\d?),? (?P<Y>\d{4})" + _CLOCK + "$",
+    r"^(?P<Y>\d{4})-(?P<m>\d\d)-(?P<d>\d\d)[T ](?P<H>\d\d)" + _ZONE + "?$",  # As `_all_iso` takes it.
 )
 
 

@@ -1,6 +1,7 @@
 """Turns a column of any type into a field's text."""
 
 import ipaddress
+import re
 import uuid
 from base64 import b64encode
 from collections.abc import Callable
@@ -15,9 +16,11 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.limits import NAME_BYTES
+from kestrel.loading import jsontext
 from kestrel.loading.paths import element, is_list
 from kestrel.loading.rows import Faults, layout_of, mask_of, shown
 
+_CONTROL = re.compile(r"[\x00-\x08\x0e-\x1f]")
 _ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
 
 
@@ -34,9 +37,7 @@ def plain(column: pa.Array) -> pa.Array:
 def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
     kind = column.type
     if is_list(kind):
-        several = mask_of(pc.greater(pc.list_value_length(column), 1))
-        faults.add(several, lambda _: f"{name} comes from a list of several values; name one, as in COLUMN.0")
-        return as_text(name, plain(element(column, 0)), faults)
+        return as_text(name, _only_items(name, column, faults), faults)
     if kind == pa.uuid():
         return each(column.storage, lambda raw: str(uuid.UUID(bytes=raw)))
     if pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind):
@@ -59,15 +60,34 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         raise Invalid(f"{name} comes from a column of {kind}, which is not text or a number") from None
 
 
+def _only_items(name: str, lists: pa.Array, faults: Faults) -> pa.Array:
+    several = mask_of(pc.greater(pc.list_value_length(lists), 1))
+    faults.add(several, lambda _: f"{name} comes from a list of several values; name one, as in COLUMN.0")
+    return plain(element(lists, 0))
+
+
+def as_kept_text(name: str, column: pa.Array, faults: Faults, for_digest: bool) -> pa.Array:
+    """For a field of the user's own, which must read as the column would if it were not mapped."""
+    if is_list(column.type):
+        return as_kept_text(name, _only_items(name, column, faults), faults, for_digest)
+    if for_digest:
+        return as_text(name, column, Faults())
+    column = as_kept(column)
+    if pa.types.is_floating(column.type) or pa.types.is_decimal(column.type):
+        return jsontext.numbers(column)
+    return as_text(name, column, faults)
+
+
 def as_kept(column: pa.Array) -> pa.Array:
     """An unmapped column. Hive and ClickHouse may store text as bytes, and sums and views need it as text."""
     is_fixed = pa.types.is_fixed_size_binary(column.type)
 
     def convert(raw: bytes) -> str:
         with suppress(ValueError):
-            if (text := (raw.rstrip(b"\0") if is_fixed else raw).decode()).isprintable():
+            text = (raw.rstrip(b"\0") if is_fixed else raw).decode()
+            if not _CONTROL.search(text):
                 return text
-        return b64encode(raw).decode()
+        return str(uuid.UUID(bytes=raw)) if is_fixed and len(raw) == 16 else b64encode(raw).decode()
 
     return each(column, convert) if is_fixed or pa.types.is_binary(column.type) else column
 

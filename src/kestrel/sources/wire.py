@@ -34,7 +34,7 @@ class Fingerprint(Struct, frozen=True, forbid_unknown_fields=True):
     """The first row that the source began with, from which its ids are made. Then the mended one, if there is one."""
     salt: Digest
     flags: Annotated[dict[Annotated[str, Meta(max_length=32)], Digest], Meta(max_length=32)]
-    """The mapping flags that were given."""
+    """The mapping flags that were given. Keys without dashes hold what else the loader notes, such as the header."""
     rows: Count
     """Rejected ones included."""
     rejected: Annotated[bytes, Meta(max_length=REJECTED_BYTES)]

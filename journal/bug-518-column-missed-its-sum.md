@@ -1,0 +1,11 @@
+# Bug 518: a column missed its sum or view through its spelling
+
+- **Found by:** a model that wrote none of the code.
+- **How it showed:** CSV's `winPrice` became `winprice`, and Parquet's `PRICE` missed `price`. The events counted as `missing` for
+  good. `--map id=request+price` and `--drop-unmapped` lost the price too.
+- **Cause:** the loader matches names loosely, sums and views match them exactly, and the loader didn't know their fields.
+- **Fix:** it asks `GET /v1/measured-fields`, and fits the events to those fields after conversion, in one place for all formats.
+  A pipe asks again for each part, and so also learns of added types. Keeping the header's spelling would have moved the fault to
+  those who sum `winprice` today.
+- **Cost:** one more request for a file, and two for each part of a pipe. `--dry-run` has no cluster to ask.
+- **Test:** `tests/loading/test_measured_columns.py`.

@@ -1,0 +1,84 @@
+"""Fits events to the cluster's sums and views, whatever format they came from.
+
+Those read a field by its exact name, and pass over a value that they can't use. An event can't be corrected once its
+id is used, so both are settled before it is sent.
+"""
+
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.counting.decode import without_half_pairs
+from kestrel.loading import amounts
+from kestrel.loading.jsonrows import changed
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.members import Members
+from kestrel.loading.rows import Events, Mask, mask_of, shown
+
+_PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
+_PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
+
+
+def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Events, dict[int, str]]:
+    """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`."""
+    flawed = np.flatnonzero(np.isin(events.lines, [*flaws])).tolist()
+    reasons = {index: flaws[int(events.lines[index])] for index in flawed}
+    if not (mapping.measured and len(events.lines)):
+        return events, reasons
+    members = Members(events.json, arrays=False)
+    changes = defaultdict[int, dict[str, str | None]](dict)
+    for field in sorted(mapping.measured):
+        rows = members.rows[named := members.named(field)]
+        is_loose = np.zeros(len(events.lines), np.bool_)
+        is_loose[rows] = ~members.are_named(named, field)
+        for row in rows[1:][rows[1:] == rows[:-1]].tolist():
+            reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
+        raw, is_summed = members.column(named, take=False), _are_summed(events, field, mapping)
+        with_comma = raw.filter(is_summed & mask_of(pc.match_substring(raw, ","))).unique().to_pylist()
+        has_commas = any(amounts.has_decimal_comma(_text(each, mapping) or "") for each in with_comma)
+        needs_look = is_loose | (is_summed & has_commas) | _are_odd(raw, field, is_summed, mapping)
+        for row, value in zip(np.flatnonzero(needs_look).tolist(), raw.filter(needs_look).to_pylist(), strict=True):
+            text = None if value is None else _text(value, mapping)
+            try:
+                text = amounts.plain(text, has_commas and value[0] == '"') if text and is_summed[row] else text
+            except ValueError as error:
+                reasons.setdefault(row, f"{field} {shown(text)} {error}")
+            else:
+                if value is not None and value[0] not in "[{":
+                    changes[row][field] = text
+    sound = {row: change for row, change in changes.items() if row not in reasons}
+    return changed(events, sound), reasons
+
+
+def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:
+    is_summed = np.zeros(len(events.lines), np.bool_)
+    if field in mapping.summed and not mapping.verbatim:
+        columns, valid, _ = events.decoded(mapping.added_types or ())
+        types = columns.to_arrow(("type",))["type"].combine_chunks()
+        is_summed[valid] = mask_of(pc.is_in(types, pa.array(mapping.summed[field])))
+    return is_summed
+
+
+def _are_odd(raw: pa.Array, field: str, is_summed: Mask, mapping: Mapping) -> Mask:
+    """The values that may read otherwise than the same cell of a text table."""
+
+    def unlike(pattern: str) -> Mask:
+        return mask_of(pc.invert(pc.match_substring_regex(raw, f"^(?:{pattern}|null)$")))
+
+    is_odd = mask_of(pc.is_in(pc.ascii_trim(raw, '"'), pa.array(mapping.nulls, pa.string())))
+    if field in mapping.viewed and not mapping.verbatim:
+        is_odd = is_odd | unlike(_PLAIN_KEY)
+    return is_odd | (is_summed & unlike(_PLAIN_AMOUNT)) if is_summed.any() else is_odd
+
+
+def _text(value: str, mapping: Mapping) -> str | None:
+    """A JSON value as a text table would hold it."""
+    if value == "null":
+        return None
+    if value.startswith('"'):
+        value = msgspec.json.decode(without_half_pairs(value))
+    text = value if mapping.verbatim else value.strip()
+    return None if text in ("", *mapping.nulls) else text

@@ -1,0 +1,130 @@
+"""A column gives the same sum and view from any format, mapped or not. Otherwise its row is rejected."""
+
+import csv
+import json
+import subprocess
+from dataclasses import replace
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from kestrel.counting.reference import amount_of, key_of
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.measures import fitted
+from kestrel.loading.source import Layout, Source
+from tests.cluster import KESTREL, wait_until
+from tests.serving.reading import ok, this_minute
+
+EVENT = {"type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
+MEASURED = Mapping(summed={"winPrice": ("click",)}, viewed=("Device Type",))
+
+
+@pytest.fixture(params=["csv", "parquet", "ndjson"])
+def load(request, tmp_path):
+    def run(columns, /, **flags):
+        """The events, with their numbers as text, and the reasons for rejecting the other rows."""
+        rows = [{"id": f"e{n}", **EVENT, **row} for n, row in enumerate(pa.table(columns).to_pylist())]
+        path = tmp_path / f"log.{request.param}"
+        if request.param == "parquet":
+            pq.write_table(pa.Table.from_pylist(rows), path)
+        elif request.param == "ndjson":
+            path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+        else:
+            with path.open("w", newline="", encoding="utf-8") as file:
+                csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
+        source = Source(str(path), Layout(), replace(MEASURED, **flags))
+        (part,) = source.parts()
+        events, reasons = fitted(part.convert(), source.mapping, part.flaws)
+        events = events.without(reasons)
+        lines = events.json.to_pylist()
+        return [json.loads(line, parse_int=str) for line in lines], [each.reason for each in events.rejects]
+
+    return run
+
+
+def measured(events):
+    return [(float(amount_of(str(each.get("winPrice"))) or 0), key_of(each.get("Device Type"))) for each in events]
+
+
+@pytest.mark.parametrize("names", [("winPrice", "Device Type"), ("WINPRICE", "device-type")])
+@pytest.mark.parametrize("flags", [{}, {"drop_unmapped": True}, {"columns": {"id": ("id", "winprice", "device_type")}}])
+def test_a_column_reaches_its_field_however_it_is_spelled_and_whatever_else_reads_it(load, names, flags):
+    events, reasons = load(dict(zip(names, ([2.5], ["tv"]), strict=True)), **flags)
+    assert (measured(events), reasons) == ([(2.5, "tv")], [])
+
+
+@pytest.mark.parametrize("name", ["winPrice", "cost"])
+def test_an_amount_is_read_if_it_has_one_reading(load, name):
+    read = {"1,234.75": 1234.75, "1.234,75": 1234.75, "1\u00a0234,75": 1234.75, "2,50": 2.5, "0,125": 0.125}
+    read |= {".5": 0.5, "+3": 3, " 07 ": 7, "1,234,567": 1234567, "1e3": 1000, "": 0, "NA": 0}
+    unread = ["1,234", "1.234", "$2", "-1", "1e9", "1,23,4", "#N/A", "."]
+    events, reasons = load(
+        {name: [*read, *unread]}, nulls=("NA",), columns={"winPrice": (name,)} if name == "cost" else {}
+    )
+    assert [amount for amount, _ in measured(events)] == [*read.values()]
+    assert [reason.split(" is ")[0] for reason in reasons] == [f"winPrice {text!r}" for text in unread]
+
+
+def test_only_summed_types_are_checked_and_a_point_alone_is_decimal(load):
+    events, reasons = load({"type": ["impression", "click"], "winPrice": ["none", "1.234"]})
+    assert ([each["winPrice"] for each in events], reasons) == (["none", "1.234"], [])
+
+
+@pytest.mark.parametrize(("value", "key"), [(" tv ", "tv"), (1.5, "1.5"), (7, "7"), ("", None)])
+def test_a_key_reads_as_in_a_text_table(load, value, key):
+    assert measured(load({"Device Type": [value]})[0]) == [(0, key)]
+
+
+def test_an_unused_column_does_not_take_the_name_of_another(load):
+    (event,), _ = load({"source_type": ["app"], "type": ["banner"]}, constants={"type": "click"})
+    assert (event["type"], event["source_type"], event["source_source_type"]) == ("click", "app", "banner")
+
+
+def test_mapping_a_narrow_float_changes_no_digit(read, tmp_path):
+    prices = pa.array([19999.99, 2e7, float("nan")], pa.float32())
+    table = pa.Table.from_pylist([{"id": name, **EVENT} for name in "abc"])
+    pq.write_table(table.append_column("kept", prices).append_column("cost", prices), path := tmp_path / "log.parquet")
+    events = read(path, "--map", "price=cost").events
+    for name in "kept", "price":
+        assert [float(each.get(name, 0)) for each in events] == [19999.99, 20_000_000, 0]
+
+
+def test_a_pipe_learns_of_a_type_and_a_sum_that_are_declared_while_it_runs(start_cluster, tmp_path):
+    cluster, minute = start_cluster("--partitions", "1"), this_minute()
+
+    def counts():
+        query = {"advertiser": "a", "from": minute, "to": minute + 60_000, "step": "total"}
+        return ok(cluster.get("/v1/counts", query))["windows"][0]["campaigns"].get("c", {})
+
+    command = [*KESTREL, "import", "-", "--dir", str(cluster.dir)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True, cwd=tmp_path) as pipe:
+        pipe.stdin.write(f"id,type,advertiser,campaign,time,netRevenue\n1,click,a,c,{minute},\n")
+        pipe.stdin.flush()
+        wait_until(counts, "the first event")
+        assert cluster.cli("cluster", "set", "--add-type", "sale").returncode == 0
+        assert cluster.cli("replay", "--sum", "sale=netRevenue", "--from", "1h", "--yes").returncode == 0
+        error = pipe.communicate(f'2,sale,a,c,{minute},"1,234.75"\n3,sale,a,c,{minute},"1,234"\n')[1]
+    assert "line 4: netRevenue '1,234' is ambiguous" in error
+    wait_until(lambda: counts().get("types", {}).get("sale", {}).get("sum") == "1234.750000", "the sum")
+
+
+@pytest.mark.parametrize("name", ["Device Type", "kind"])
+def test_parquets_bytes_give_the_keys_that_text_would_or_are_rejected(tmp_path, name):
+    keys = ["DE", "New\u00a0York", "a\tb", "\u200fx"]
+    rows = [{"id": "e", **EVENT, name: key} for key in [*map(str.encode, keys), "Köln".encode("latin-1")]]
+    pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "log.parquet")
+    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
+    (part,) = Source(str(path), Layout(), mapping).parts()
+    events, reasons = fitted(part.convert(), mapping, part.flaws)
+    assert [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()] == keys
+    assert reasons[4].startswith(f"{name} is not UTF-8")
+
+
+def test_the_fields_of_a_cancelled_order_are_not_checked(start_cluster):
+    cluster = start_cluster("--partitions", "1")
+    assert cluster.cli("replay", "--sum", "click=note", "--view", "geo=country", "--from", "1h").returncode == 0
+    fields = {"sums": [{"field": "note", "types": ["click"]}], "views": ["country"]}
+    wait_until(lambda: ok(cluster.get("/v1/measured-fields", node=0)) == fields, "the fields")
+    assert cluster.cli("replay", "cancel", "2").returncode == 0
+    wait_until(lambda: ok(cluster.get("/v1/measured-fields", node=0)) == {"sums": [], "views": []}, "no fields")
