@@ -1,7 +1,9 @@
-"""Compares the added type, the sums, the views and their invoices with a recount of the raw log, in fractions."""
+"""Compares the added type, the sums, the views, spend and invoices with a recount of the raw log, in fractions."""
 
 import functools
 import json
+import math
+import operator
 import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
@@ -11,7 +13,7 @@ from typing import Any
 from .events import PLACEHOLDERS, PROFILES
 from .findings import Findings, milliseconds
 from .measures import ADDED, RATES
-from .record import MINUTE, Measured, Record, Sighting, Sold, clock
+from .record import DAY, MINUTE, Measured, Record, Sighting, Sold, clock
 from .recount import AS_LOGGED, Judge
 
 CHECK = "sums and views"
@@ -45,6 +47,27 @@ def events_in(tally: Json) -> int:
     added = tally.get("types", {}).get(ADDED, {"count": 0, "invalid": 0})
     basic = (tally[f"{validity}{kind}s"] for validity in ("", "invalid_") for kind in ("impression", "click"))
     return int(sum(basic) + added["count"] + added["invalid"])
+
+
+def _cost(tally: Json) -> Fraction:
+    cost: Fraction = tally["clicks"] * Fraction(RATES["cpc"])
+    for kind, own in tally.get("types", {}).items():
+        price = RATES["prices"].get(kind, {})
+        cost += own["count"] * Fraction(price.get("each", 0))
+        cost += Fraction(own.get("sum", 0)) * Fraction(price.get("of_sum", 0))
+    return cost
+
+
+def _billable(campaigns: dict[str, Json]) -> Counter[tuple[str, str]]:
+    """By campaign and figure: its valid events, and its sums in millionths."""
+    figures: Counter[tuple[str, str]] = Counter()
+    for name, tally in campaigns.items():
+        types = tally.get("types", {})
+        figures.update({(name, kind): tally[kind] for kind in ("impressions", "clicks")})
+        figures[name, ADDED] = types.get(ADDED, {}).get("count", 0)
+        for kind, own in types.items():
+            figures[name, f"{kind} sum"] = int(Fraction(own.get("sum", 0)) * 10**6)
+    return +figures
 
 
 class _Advertiser:
@@ -133,15 +156,50 @@ class _Advertiser:
             self._findings.seen[f"{window['kind']} windows of {'views' if sighting.view else 'sums'}"] += bool(shown)
 
     def _due(self, start: int, number: int, position: int) -> dict[str, Fraction]:
-        prices, due = RATES["prices"], {}
-        for (campaign,), tally in self._recount(start, number, bisect_right(self._positions[start], position)).items():
-            cost = tally["clicks"] * Fraction(RATES["cpc"])
-            for kind, own in tally.get("types", {}).items():
-                price = prices.get(kind, {})
-                cost += own["count"] * Fraction(price.get("each", 0))
-                cost += Fraction(own.get("sum", 0)) * Fraction(price.get("of_sum", 0))
-            due[campaign] = round(cost, 2)
-        return {campaign: amount for campaign, amount in due.items() if amount}
+        tallies = self._recount(start, number, bisect_right(self._positions[start], position))
+        return {campaign: amount for (campaign,), tally in tallies.items() if (amount := round(_cost(tally), 2))}
+
+    def _worth(self, start: int, number: int) -> list[Counter[tuple[str, str]]]:
+        """What each of the minute's records adds to spend under that epoch."""
+        sums, judged = self._epochs[number].get("sums") or {}, self._judged(start, number, len(self._events[start]))
+        return [_billable({PROFILES[each[0].profile].campaign: self._tally([each], sums)}) for each in judged]
+
+    def _limits(self, day: int) -> tuple[list[tuple[float, Counter[tuple[str, str]]]], Counter[tuple[str, str]]]:
+        """The least that each of the day's records adds under any epoch, last saved first; and the most that all do."""
+        least, most = [], Counter[tuple[str, str]]()
+        for start in [start for start in self._events if day <= start < day + DAY]:
+            worths = (self._worth(start, number) for number in self._epochs)
+            for event, *own in zip(self._events[start], *worths, strict=True):
+                least.append((event.saved_at or math.inf, functools.reduce(operator.and_, own)))
+                most.update(functools.reduce(operator.or_, own))
+        return sorted(least, key=operator.itemgetter(0), reverse=True), most
+
+    def check_spend(self, answers: list[Json]) -> None:
+        """Spend names no epochs, so a reader's table lies between the extremes of all. In the end it is exact."""
+        day, held = 0, dict[str, Json]()
+        for answer in answers:
+            if not (own := next((each for each in answer["advertisers"] if each["advertiser"] == self._name), None)):
+                continue
+            if day != (day := milliseconds(f"{own['day']}T00:00:00Z")):
+                (waiting, most), least = self._limits(day), Counter[tuple[str, str]]()
+            while waiting and waiting[-1][0] < milliseconds(own["as_of"]) - self._record.clock_error:
+                least.update(waiting.pop()[1])
+            held |= own["campaigns"]
+            shown, what = _billable(held), f"the spend of {self._name} as of {own['as_of']}"
+            if least - shown or shown - most:
+                self._findings.fail(CHECK, f"{what} lacks {least - shown}, and has {shown - most} too much"[:1500])
+            for tally in own["campaigns"].values():
+                if Fraction(tally["amount"]) != round(_cost(tally), 2):
+                    self._findings.fail(CHECK, f"{what} has the wrong amount: {tally}")
+            self._findings.seen["spends of sums"] += 1
+        if day and not self._record.unfinished:
+            due: Counter[tuple[str, str]] = Counter()
+            for (reader, view, start), window in self._last.items():
+                if reader == "final" and not view and day <= start < day + DAY:
+                    counted = bisect_right(self._positions[start], window["through"])
+                    due += sum(self._worth(start, window["epoch"])[:counted], Counter())
+            if (shown := _billable(held)) != due:
+                self._findings.fail(CHECK, f"{self._name}'s last spend lacks {due - shown}, has {shown - due}"[:1500])
 
     def check_invoices(self) -> None:
         """Each minute is billed what is due at the basis of the last invoice to name it, and in the end at the last."""
@@ -184,13 +242,21 @@ def check(record: Record, judges: dict[int, Judge], findings: Findings) -> None:
             findings.fail(
                 "epochs", f"epoch {kept['epoch']} lacks the sums and views of its order: {str(call.body)[-300:]}"
             )
+
+    def without_repeats(members: list[tuple[str, Any]]) -> Json:
+        if len(unique := dict(members)) < len(members):
+            findings.fail(CHECK, f"/v1/spend repeats a key: {members}"[:1500])
+        return unique
+
+    spends = [json.loads(body, object_pairs_hook=without_repeats) for body in books.spends]
     for number in books.logs:
         advertiser = _Advertiser(record, books, number, judges, findings)
         for sighting in books.sightings:
             if sighting.advertiser == number:
                 advertiser.check(sighting)
         advertiser.check_invoices()
+        advertiser.check_spend(spends)
     wanted = "provisional windows of views", "exact windows of views", "exact windows of sums", "invoices of sums"
-    for name in () if record.unfinished else wanted:
+    for name in () if record.unfinished else (*wanted, "spends of sums"):
         if not findings.seen[name]:
             findings.fail("substance", f"no {name}")

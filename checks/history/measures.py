@@ -1,4 +1,4 @@
-"""Further advertisers, whose events have an added type, prices and keys. They read views, and get invoices."""
+"""Further advertisers, whose events have an added type, prices and keys. They read views, spend and invoices."""
 
 import asyncio
 import contextlib
@@ -36,6 +36,7 @@ class Measures:
         self._draw = random.Random(f"measures {record.seed}")
         self._is_declared, self._replayed = False, asyncio.Event()
         self._views_from = 0
+        self._after: dict[str, str] = {}
         self._books = Measured([f"{name}-sums" for name in record.advertisers[: 2 + record.settings.partitions]])
 
     async def declare(self) -> None:
@@ -90,7 +91,7 @@ class Measures:
         if not self._is_declared:
             return
         async with asyncio.TaskGroup() as group:
-            for job in *[self._send] * 3, self._poll, self._poll, self._stream, self._invoice:
+            for job in *[self._send] * 3, self._poll, self._poll, self._stream, self._pace, self._invoice:
                 group.create_task(job())
 
     async def _send(self) -> None:
@@ -172,6 +173,21 @@ class Measures:
                             self._books.sightings.append(Sighting(f"stream {sent}", advertiser, view, 0, line[5:]))
             await asyncio.sleep(0.2)
 
+    async def _pace(self) -> None:
+        while True:
+            await self._spend()
+            await asyncio.sleep(1)
+
+    async def _spend(self) -> bool:
+        """Returns whether the answer was fresh and covered every advertiser."""
+        reply = await self._gateways.request("GET", "/v1/spend", params=self._after, seconds=30)
+        if reply.status != 200:
+            return False
+        answer = reply.json()
+        self._after = {"after": answer["cursor"]}
+        self._books.spends.append(reply.body)
+        return not (answer["stale"] or answer["unknown"] or answer["unavailable_partitions"])
+
     async def _invoice(self) -> None:
         """One at a time, so that their order is known. The live span's first minute is kept for the last."""
         draw, record = self._draw, self._record
@@ -190,6 +206,8 @@ class Measures:
         """Saves a last late event for each advertiser, and then reads everything."""
         if self._replayed.is_set():
             await asyncio.gather(*map(self._close, range(len(self._books.advertisers))))
+            while not await self._spend():
+                await asyncio.sleep(0.3)
 
     async def _close(self, advertiser: int) -> None:
         record, books, calls = self._record, self._books, self._record.calls

@@ -325,6 +325,8 @@ class Measured(Struct):
     events: list[Sold] = []
     sightings: list[Sighting] = []
     logs: dict[int, list[tuple[int, int]]] = {}
+    spends: list[bytes] = []
+    """The answers to one reader that follows all spend with a cursor. The last came after the final reads."""
 
 
 class Record(Struct):
