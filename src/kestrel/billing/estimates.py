@@ -162,5 +162,6 @@ def _differences(before: Series, after: Series) -> dict[str, Parts]:
         }
     found = defaultdict[str, Parts](dict)
     for (advertiser, campaign, minute), change in changes.items():
-        found[advertiser].setdefault(minute, {})[campaign] = Usage.of(change)
+        if change != Tally():  # A sum that all its events are missing from changes nothing.
+            found[advertiser].setdefault(minute, {})[campaign] = Usage.of(change)
     return dict(found)

@@ -68,10 +68,16 @@ def _print_problems(status: Status) -> None:
         if first.action:
             say(f"  {first.action}")
         if others:
-            numbers = ", ".join(each.subject.split()[-1] for each in others)
-            say(f"  Likewise {'partitions' if len(others) > 1 else 'partition'} {numbers}.")
+            say(f"  Likewise {_subjects(others)}.")
     if unlisted := status.summary.problems - len(status.problems):
         say(f"And {unlisted:,} more problems.")
+
+
+def _subjects(problems: list[Problem]) -> str:
+    numbers = [each.subject.removeprefix("partition ") for each in problems]
+    if len(numbers) > 1 and all(map(str.isdigit, numbers)):
+        return f"partitions {', '.join(numbers)}"
+    return "; ".join(each.subject for each in problems)
 
 
 def _print_partitions(status: Status) -> None:

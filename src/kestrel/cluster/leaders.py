@@ -13,6 +13,7 @@ from kestrel.cluster.unreached import complain
 from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed, Unreachable
 from kestrel.log.route import Route
 from kestrel.settings import Settings
+from kestrel.timeline.stripes import home_of
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
@@ -92,6 +93,8 @@ class Leaders:
             self.doubt(partition)
             if self.leader_of(partition) == leader:
                 await asyncio.sleep(RETRY_S)
+        if failure is Unconfirmed and any(log != partition == home_of(log) for log in self._view.routes):
+            cause += ", perhaps because it is waiting for one of the partition's stripes"
         raise failure(f"partition {partition} did not answer in {timeout:g} s ({cause}); try again, or see /v1/status")
 
     async def each(

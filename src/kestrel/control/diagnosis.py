@@ -27,7 +27,7 @@ from kestrel.control.status import (
     Work,
 )
 from kestrel.log.route import Route
-from kestrel.timeline.stripes import is_stripe
+from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import format_minute, format_time, now_ms
 
 _IN_STEP = ("leader", "standby", "follower")
@@ -45,6 +45,8 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
     states = {name: _node_state(record, name in request.emptied) for name, record in roster.records.items()}
     problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator)
     served = [each for each in partitions if each.leader and all(log.leader for log in each.stripes + each.retiring)]
+    led = [each for each in partitions if each.leader]
+    exact = [each.exact_until for each in partitions if each.exact_until]
     summary = Summary(
         nodes=len(states),
         nodes_up=sum(record.liveness == Liveness.UP for record in roster.records.values()),
@@ -52,11 +54,11 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         machines=len({record.member.machine for record in roster.records.values()}),
         partitions=view.settings.partitions,
         partitions_available=len(served),
-        events_per_s=round(sum(partition.events_per_s for partition in served), 1),
-        lag_ms=max((partition.lag_ms for partition in served), default=0),
-        exact_until=min((partition.exact_until for partition in served if partition.exact_until), default=None),
+        events_per_s=round(sum(partition.events_per_s for partition in led), 1),
+        lag_ms=max((partition.lag_ms for partition in partitions), default=0),
+        exact_until=min(exact) if len(exact) == view.settings.partitions else None,
         missing_copies=sum(partition.missing_copies for partition in partitions),
-        pending_events=sum(partition.pending_events for partition in served),
+        pending_events=sum(partition.pending_events for partition in led),
         problems=len(problems),
     )
     state: Literal["healthy", "forming", "degraded", "unavailable"] = "healthy"
@@ -66,7 +68,11 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         state = "unavailable"
     elif len(served) < len(partitions) or any(problem.severity != "notice" for problem in problems):
         state = "degraded"
-    background = [Work(number, what) for number, report in leaders.items() if report for what in report.background]
+    background = [
+        Work(home_of(log), f"{what} in stripe {log}" if is_stripe(log) else what)
+        for log, report in leaders.items()
+        for what in (report.background if report else ())
+    ]
     planned = {number: len(layout.planned) for number, layout in view.layouts.items() if layout.planned}
     background += [Work(number, f"preparing {count} new stripes") for number, count in planned.items()]
     return Status(

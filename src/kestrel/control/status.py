@@ -42,9 +42,9 @@ class Summary(Struct, frozen=True, kw_only=True):
     partitions_available: int
     events_per_s: float
     lag_ms: int
-    """The highest of any partition."""
+    """The highest that any partition reports."""
     exact_until: str | None
-    """The earliest of any partition."""
+    """The earliest of any partition. None while one has no leader to report it."""
     missing_copies: int
     """Log replicas that are not in step, and file copies that are still to be made."""
     pending_events: int

@@ -104,7 +104,7 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
         "notice": order.notice,
         "undo": order.undo,
         "based_on": order.based_on,
-        "edits_history": order.edit is not None,
+        "edits_history": order.edit is not None and order.edit.whole is None,
         **describe_rules(order, order.epoch),
         "replay_from": _time(order.replay_from),
         "from": _time(start),

@@ -9,6 +9,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from kestrel.archive.comparable import comparable_tables
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
 from kestrel.counting.epoch import Epoch
@@ -67,7 +68,7 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if (own := orders.known(node.view, number)) and own.notice:
         counters = state.fold.counter, state.recount.counter
         tables = [each.tallies.table(timeline.closed_until, views=False) for each in counters]
-        changed = await asyncio.to_thread(differing, *tables)
+        changed = await asyncio.to_thread(lambda: differing(*comparable_tables(*tables)))
     return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 

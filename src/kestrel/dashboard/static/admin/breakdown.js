@@ -1,6 +1,8 @@
 // Counts by publisher, address, user and more. It reads the archive, so it runs only when asked.
 
-import { saveCsv } from "../advertiser/csv.js";
+import { saveCsv, typeColumns } from "../advertiser/csv.js";
+import { COUNTS } from "../advertiser/ledger.js";
+import { byTypeOf } from "../advertiser/types.js";
 import { byId, element, fill, foreign } from "../shared/dom.js";
 import { count, plural, sentence } from "../shared/format.js";
 import { Table } from "../shared/table.js";
@@ -23,6 +25,8 @@ export class Breakdown {
   #clock;
   #form = byId("breakdown-form");
   #wanted = null;
+  /** The advertiser that was last chosen from the traffic. Any spaces around its name belong to it. */
+  #listed = null;
 
   constructor(api, times, clock) {
     this.#api = api;
@@ -36,7 +40,7 @@ export class Breakdown {
   }
 
   of(advertiser, minutes) {
-    this.#form.elements.advertiser.value = advertiser;
+    this.#form.elements.advertiser.value = this.#listed = advertiser;
     this.#form.elements.minutes.value = minutes;
     this.#form.querySelector(".primary").focus();
     this.#run();
@@ -60,7 +64,8 @@ export class Breakdown {
     byId("breakdown-result").hidden = true;
     try {
       const range = lastMinutes(Number(chosen.minutes), await this.#clock());
-      const query = { ...range, by: by.join(), advertiser: chosen.advertiser || null, top: TOP, progress: true };
+      const advertiser = chosen.advertiser === this.#listed ? this.#listed : chosen.advertiser.trim();
+      const query = { ...range, by: by.join(), advertiser: advertiser || null, top: TOP, progress: true };
       for await (const { progress, ...answer } of this.#api.lines("/v1/breakdown", query, signal)) {
         if (!progress) return this.#show(by, query, answer);
         if (progress.total) bar.value = progress.done / progress.total;
@@ -97,10 +102,14 @@ export class Breakdown {
     const rest = `The ${count(rows.length)} with most events. All others have ${plural(events(other), "event")}.`;
     fill(byId("breakdown-other"), events(other) > 0 && rest);
     byId("save-breakdown").onclick = () => {
-      const names = [...by, ...Object.keys(other)];
-      const line = (row, rank) => [...names.map((name) => row[name]), rank, kind, as_of, epochs.join(" ")];
+      const names = [...by, ...COUNTS];
+      const typed = (row) => ({ byType: byTypeOf(row) });
+      const types = typeColumns([...rows, other].map(typed));
+      const cells = (row) => [...names.map((name) => row[name]), ...types.map(([, read]) => read(typed(row)))];
+      const line = (row, rank) => [...cells(row), rank, kind, as_of, epochs.join(" ")];
       const lines = [...rows.map((row, at) => line(row, at + 1)), line(other, "other")];
-      saveCsv([advertiser, "by", ...by, as_of], [[...names, "rank", "kind", "as_of", "epochs"], ...lines]);
+      const header = [...names, ...types.map(([name]) => name), "rank", "kind", "as_of", "epochs"];
+      saveCsv([advertiser, "by", ...by, as_of], [header, ...lines]);
     };
     byId("breakdown-result").hidden = false;
   }

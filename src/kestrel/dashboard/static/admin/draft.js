@@ -23,6 +23,14 @@ function wholeSet({ rules }) {
   throw new Error("Give the rules as an object. Only {} lifts them all.");
 }
 
+/** The first new value of a list that looks like several. */
+function severalInOne(text, inForce) {
+  const lists = Object.entries(JSON.parse(text)).filter(([name]) => name !== "block_user_agents");
+  const odd = ([name, values]) =>
+    (Array.isArray(values) ? values : []).filter((value) => SEVERAL.test(value) && !inForce?.[name]?.includes?.(value));
+  return lists.flatMap(odd)[0];
+}
+
 /** An epoch's rules for the form. Custom parameters come from their text, which has every digit. */
 function asText({ rules, custom_json: custom }) {
   if (!rules) return "null";
@@ -74,6 +82,7 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
     fill(byId("draft-sending"), sending && "Sending the order…");
   };
   let sending = false;
+  let questioned = null;
   byId("draft-whole").hidden = byId("draft-whole").disabled = edits;
   byId("draft-edit").hidden = byId("draft-edit").disabled = !edits;
   rules.value = asText(inForce);
@@ -110,6 +119,11 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
       change = (edits ? listEdit : wholeSet)(form.elements);
     } catch (error) {
       return report(error.message);
+    }
+    const several = !edits && questioned !== rules.value && severalInOne(rules.value, inForce.rules);
+    if (several) {
+      questioned = rules.value;
+      return report(`“${several}” would be one value. Give each its own quotes, or press again if it really is one.`);
     }
     const rest = JSON.stringify({
       replay_from: from.value ? `${from.value}:00Z` : null,

@@ -35,7 +35,7 @@ const order = ordersThrough(
   () => (hurryStatus(), hurryReplays()),
 );
 const showPartitions = partitionTables();
-const nodes = nodeTable(api, order);
+const showNodes = nodeTable(api, order);
 const replays = new Replays(api, order, times, () => Date.now() + clockOffset);
 const refusals = new Refusals(times);
 const searchNodes = byId("search-nodes");
@@ -58,7 +58,7 @@ async function readStatus() {
   showOverview(status, times);
   showProblems(status);
   showPartitions(status.partitions);
-  nodes.show(status.nodes);
+  showNodes(status.nodes);
   const unlisted = status.nodes.length < status.summary.nodes;
   const listed = `The ${count(status.nodes.length)} that most need attention, of ${count(status.summary.nodes)}`;
   fill(byId("nodes-note"), unlisted && listed);

@@ -16,10 +16,21 @@ async function obstaclesTo(api, name) {
   }
 }
 
+/** Returns a function that shows the nodes of `/v1/status`. */
 export function nodeTable(api, order) {
   const pathOf = (name) => `/v1/nodes/${encodeURIComponent(name)}`;
-  const tell = (done, text) => fill(byId("nodes-done"), done && text);
-  const undrain = async (name) => tell(await order(`${pathOf(name)}/undrain`), `Took the drain off ${name}.`);
+  /** The last order that was carried out. It is announced until status has shown its effect, and no longer does. */
+  let told = null;
+  const tell = (done, name, draining) => {
+    told = done && { name, draining, wasShown: false };
+    fill(byId("nodes-done"), done && (draining ? `Marked ${name} as draining.` : `Took the drain off ${name}.`));
+  };
+  const review = (node) => {
+    const holds = node?.draining === told.draining;
+    if (holds ? ["drained", "stopped"].includes(node.state) : told.wasShown || !node) tell(false);
+    else told.wasShown ||= holds;
+  };
+  const undrain = async (name) => tell(await order(`${pathOf(name)}/undrain`), name, false);
   const drain = async (name) => {
     const question = {
       title: `Drain ${name}?`,
@@ -27,7 +38,7 @@ export function nodeTable(api, order) {
       text: "Its replicas and files move to other nodes, if there are enough of them. You can undo this.",
       verb: "Drain",
     };
-    tell(await order(`${pathOf(name)}/drain`, { question }), `Marked ${name} as draining.`);
+    tell(await order(`${pathOf(name)}/drain`, { question }), name, true);
   };
   const actions = (draining, { name }) =>
     button(draining ? "Undrain" : "Drain", () => (draining ? undrain : drain)(name), { class: "link" });
@@ -37,7 +48,7 @@ export function nodeTable(api, order) {
     !reporting(row) && row.silent_ms > 0 && duration(row.silent_ms),
     Boolean(row.slow) && `slow ${row.slow}`,
   ];
-  return new Table(byId("nodes"), {
+  const table = new Table(byId("nodes"), {
     label: "Nodes",
     key: (row) => row.name,
     words: (row) => [row.name, row.state, row.machine, row.zone, row.release, ...row.roles].join(" "),
@@ -59,4 +70,8 @@ export function nodeTable(api, order) {
       { title: "Action", value: (row) => row.draining, show: actions },
     ],
   });
+  return (nodes) => {
+    table.show(nodes);
+    if (told) review(nodes.find(({ name }) => name === told.name));
+  };
 }

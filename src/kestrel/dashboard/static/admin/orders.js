@@ -8,16 +8,19 @@ import { plainly } from "./errors.js";
 /** From this level on, the cluster knows a new epoch's order by its key. */
 const LEVEL_WITH_KEYS = 5;
 
+let warnedAbout = null;
+
 /**
  * Returns `order(path, {body, question, report, warning, explain})`, which resolves to whether the order was carried
  * out. `warning(answer)` may give text to show all the same, and `explain(error)` other words for a refusal.
  * `report(text)` shows a failure in a form, and returns false if that form has been closed.
+ * `order.withdrawWarning(isOutdated)` takes a warning away if that holds for the answer that it was about.
  */
 export function ordersThrough(api, level, onSent) {
   const underWay = new Set();
   byId("dismiss").onclick = () => showFailure("");
   ignoreRepeatedPresses();
-  return async (path, { body, question, report, warning, explain } = {}) => {
+  const order = async (path, { body, question, report, warning, explain } = {}) => {
     if (question && !(await confirmed(question))) return false;
     const key = JSON.stringify([path, body]);
     if (underWay.has(key)) return false;
@@ -30,7 +33,7 @@ export function ordersThrough(api, level, onSent) {
         body,
         path === "/v1/epochs" && level() >= LEVEL_WITH_KEYS ? randomName() : null,
       );
-      if (warning) showFailure(warning(answer));
+      if (warning) showFailure(warning(answer), answer);
       return true;
     } catch (error) {
       const unknown = "No answer came, so the order may or may not have taken effect. Look before you repeat it.";
@@ -43,6 +46,8 @@ export function ordersThrough(api, level, onSent) {
       onSent();
     }
   };
+  order.withdrawWarning = (isOutdated) => warnedAbout && isOutdated(warnedAbout) && showFailure("");
+  return order;
 }
 
 /** The second half of a double click, or a held key, would press whatever button has taken the first one's place. */
@@ -60,7 +65,8 @@ function ignoreRepeatedPresses() {
   for (const type of ["click", "keydown"]) addEventListener(type, ignore, { capture: true });
 }
 
-function showFailure(text) {
+function showFailure(text, answer = null) {
+  warnedAbout = answer;
   byId("failure").hidden = !text;
   fill(byId("failure-text"), text);
 }

@@ -16,7 +16,7 @@ export const stateBadge = (state) => badge(state, toneOf(state));
 /** For sorting: the worst first. */
 export const urgency = (state) => ["bad", "warn", "", "good"].indexOf(toneOf(state));
 
-export function showOverview({ state, summary, coordinator, background }, times) {
+export function showOverview({ state, summary, coordinator, background, partitions: rows }, times) {
   const { nodes, nodes_up, nodes_stopped, partitions, partitions_available: served, missing_copies } = summary;
   const tile = (title, value, note, tone) =>
     element(
@@ -26,16 +26,19 @@ export function showOverview({ state, summary, coordinator, background }, times)
       element("strong", { class: tone }, value),
       element("small", {}, note),
     );
-  const exact = summary.exact_until && `exact before ${times.minute(summary.exact_until)} UTC`;
+  const led = rows.some(({ leader }) => leader);
+  const exact = summary.exact_until
+    ? `exact before ${times.minute(summary.exact_until)} UTC`
+    : led && "of the partitions that report";
   const missing = nodes_up + nodes_stopped < nodes;
-  const pending = served > 0 && `${count(summary.pending_events)} pending`;
+  const pending = led && `${count(summary.pending_events)} pending`;
   fill(
     byId("summary"),
     tile("Cluster", ...verdict(state, served, coordinator)),
     tile("Nodes up", share(nodes_up, nodes), `on ${plural(summary.machines, "machine")}`, missing && "warn"),
     tile("Partitions", share(served, partitions), "available", served < partitions && "bad"),
-    tile("Events a second", served ? count(summary.events_per_s) : NONE, pending),
-    tile("Highest lag", served ? duration(summary.lag_ms) : NONE, exact),
+    tile("Events a second", led ? count(summary.events_per_s) : NONE, pending),
+    tile("Highest lag", led ? duration(summary.lag_ms) : NONE, exact),
     tile("Missing copies", count(missing_copies), "of logs and files", missing_copies > 0 && "warn"),
   );
 

@@ -8,6 +8,13 @@ const ofLeader = (title, field, show) => numeric(title, field, (value, { leader 
 
 const replicaBadge = ({ node, state }) => badge(`${node} ${state}`, toneOf(state) === "good" ? "" : toneOf(state));
 
+const stripesOf = ({ stripes = [], retiring = [] }) => [...stripes, ...retiring];
+
+const troubledStripes = (row) =>
+  stripesOf(row)
+    .filter(({ state }) => ["bad", "warn"].includes(toneOf(state)))
+    .map(({ stripe, state }) => badge(`stripe ${stripe} ${state}`, toneOf(state)));
+
 const nodesOf = ({ replicas }) => replicas.map(({ node }) => node).join(" ");
 
 const stateColumn = (id) => ({
@@ -18,14 +25,14 @@ const stateColumn = (id) => ({
 const replicasColumn = {
   title: "Replicas",
   value: (row) => row.leader ?? "",
-  show: (_, row) => row.replicas.map(replicaBadge),
+  show: (_, row) => [...row.replicas.map(replicaBadge), ...troubledStripes(row)],
 };
 
 /** Returns a function that shows the partitions of `/v1/status`, and the stripes of those that are spread. */
 export function partitionTables() {
   const [partitions, stripes] = [partitionTable(), stripeTable()];
   return (rows) => {
-    const ofAll = rows.flatMap(({ partition, stripes = [] }) => stripes.map((each) => ({ ...each, partition })));
+    const ofAll = rows.flatMap((row) => stripesOf(row).map((each) => ({ ...each, partition: row.partition })));
     partitions.show(rows);
     stripes.show(ofAll);
     byId("spread").hidden = byId("stripes").hidden = !ofAll.length;

@@ -61,7 +61,8 @@ export async function stakesOf(api, times, { epoch, state, replay_from: from }, 
   for (; ; await sleep(AGAIN_MS)) {
     try {
       const preview = await read(api, epoch, signal);
-      return [from && exactCounts(preview), !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
+      const counts = (from || preview.advertisers_affected) && exactCounts(preview);
+      return [counts, !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
     } catch (error) {
       const running = state !== "staged" && error.status === 409;
       const why = sentence(running ? `${unknown} until the recount has finished` : `${unknown}: ${error.message}`);
@@ -86,6 +87,7 @@ export async function showPreview(api, times, { epoch, replay_from: from }, over
     const preview = await read(api, epoch, wanted.signal);
     const live = overtaken ? "A newer epoch has the open windows." : openWindows(preview, times);
     if (from) showChanges(preview, live);
+    else if (preview.advertisers_affected) showChanges(preview, `It replays no history. ${live}`);
     else fill(byId("preview-note"), `It replays no history. ${live}`);
     showRules(preview, times, overtaken);
   } catch (error) {

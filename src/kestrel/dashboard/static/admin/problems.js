@@ -24,7 +24,11 @@ function line(key, group) {
   return folded(key, group, [element("b", {}, partitions(group)), ", each: ", withCommands(first.kind)]);
 }
 
-const partitions = (group) => plural(new Set(group.map(({ subject }) => subject)).size, "partition");
+function partitions(group) {
+  const subjects = new Set(group.map(({ subject }) => subject));
+  const kinds = Map.groupBy(subjects, (subject) => (subject.includes("stripe") ? "stripe" : "partition"));
+  return [...kinds].map(([noun, { length }]) => plural(length, noun)).join(" and ");
+}
 
 function folded(key, group, title) {
   const ontoggle = ({ target }) => (target.open ? unfolded.add(key) : unfolded.delete(key));

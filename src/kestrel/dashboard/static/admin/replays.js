@@ -59,6 +59,8 @@ export class Replays {
   show({ epochs }) {
     if (epochs.length > this.#epochs.length) this.#table.rewind();
     this.#epochs = epochs;
+    const isDecided = (each) => each.activated || !unfinished(each);
+    this.#order.withdrawWarning(({ epoch }) => epochs.some((each) => each.epoch === epoch && isDecided(each)));
     fill(byId("in-force"), `Epoch ${this.#inForce().epoch} is in force`);
     byId("new-replay").disabled = byId("edit-list").disabled = false;
     fill(byId("new-replay"), this.#replay() ? "New rules" : "New replay");
@@ -183,7 +185,7 @@ export class Replays {
     const question = {
       title: `Undo epoch ${epoch}?`,
       text:
-        `Every minute that it reached gets back the rules that it had before.${too} ` +
+        `Every minute that it reached gets back the rules, sums and views that it had before.${too} ` +
         "This stages a replay, and no count changes until you activate that.",
       verb: "Stage the undo",
     };

@@ -60,7 +60,9 @@ export function briefDifference(base, epoch) {
   const [was, is] = [base?.list_sizes ?? {}, epoch.list_sizes];
   const lists = Object.keys({ ...was, ...is }).filter((name) => was[name] !== is[name]);
   const sizes = lists.map((name) => element("p", {}, `${name}: ${count(was[name] ?? 0)} → ${count(is[name] ?? 0)}`));
-  return [...sizes, element("p", { class: "muted" }, "Long lists: open Rules for the whole difference.")];
+  const withoutRules = (each) => ({ ...each, rules: {}, custom_json: {} });
+  const others = base ? difference(withoutRules(base), withoutRules(epoch), IN_TABLE) : [];
+  return [...sizes, ...others, element("p", { class: "muted" }, "Long lists: open Rules for the whole difference.")];
 }
 
 export async function showRules(api, base, { epoch }) {

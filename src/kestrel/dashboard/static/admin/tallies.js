@@ -1,5 +1,6 @@
 // What the network's traffic and its breakdowns share: ranges, and the columns of a row of counts.
 
+import { byTypeOf } from "../advertiser/types.js";
 import { count, percent } from "../shared/format.js";
 import { numeric } from "../shared/table.js";
 
@@ -8,8 +9,10 @@ const MINUTE_MS = 60_000;
 const share = (part, whole) => (whole ? part / whole : null);
 const derived = (title, value, show = count) => ({ title, kind: "number", value, show });
 
-export const filtered = (row) => row.invalid_impressions + row.invalid_clicks;
-export const events = (row) => row.impressions + row.clicks + filtered(row);
+const ofAllTypes = (row, name) => [...byTypeOf(row).values()].reduce((sum, each) => sum + each[name], 0);
+
+export const filtered = (row) => ofAllTypes(row, "invalid");
+export const events = (row) => ofAllTypes(row, "count") + filtered(row);
 
 /** Of all events, filtered or not, so that a bot stands out before and after it is blocked. */
 const clickRate = (row) => share(row.clicks + row.invalid_clicks, row.impressions + row.invalid_impressions);
@@ -23,8 +26,8 @@ export const COUNT_COLUMNS = [
 ];
 
 export function totalOf({ rows, other }) {
-  const sum = (field) => rows.reduce((total, row) => total + row[field], other[field]);
-  return Object.fromEntries(Object.keys(other).map((field) => [field, sum(field)]));
+  const sum = (value) => rows.reduce((total, row) => total + value(row), value(other));
+  return { impressions: sum((row) => row.impressions), clicks: sum((row) => row.clicks), filtered: sum(filtered) };
 }
 
 /** Up to the end of the minute that `now` lies in. A long range starts a little earlier, where a stored roll-up does. */

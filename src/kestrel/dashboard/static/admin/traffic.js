@@ -6,7 +6,7 @@ import { count, sentence } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { amendFragment, dashboardLinks, fragment } from "../shared/session.js";
 import { Table } from "../shared/table.js";
-import { COUNT_COLUMNS, events, filtered, lastMinutes, totalOf } from "./tallies.js";
+import { COUNT_COLUMNS, events, lastMinutes, totalOf } from "./tallies.js";
 
 const POLL_MS = 15_000;
 const LINKS_MS = 1000;
@@ -94,7 +94,7 @@ export class Traffic {
       byId("traffic-total"),
       fact("Impressions", count(total.impressions)),
       fact("Clicks", count(total.clicks)),
-      fact("Filtered", count(filtered(total))),
+      fact("Filtered", count(total.filtered)),
       fact("Advertisers", more ? `Over ${count(TOP)}` : count(answer.rows.length)),
     );
     this.#rows = answer.rows;

@@ -46,6 +46,11 @@ export class Account {
     return answer.windows.some(hasEvents);
   }
 
+  /** When the first rates begin, if there are any. */
+  get pricedFrom() {
+    return this.#history[0]?.from;
+  }
+
   pricesCampaign(campaign) {
     return this.#history.some(({ own }) => own.has(campaign));
   }

@@ -17,7 +17,7 @@ export const localTime = (times, time) => new Date(times.wall(time)).toISOString
 const time = (ms) => new Date(ms).toISOString().replace(".000", "");
 
 /** `[name, cell(row)]` for the added and summed types of the rows, named as in the API's tables. */
-function typeColumns(rows) {
+export function typeColumns(rows) {
   const sum = (each) => (each.summed ? decimal(sumOf(each)) : null);
   const counted = { count: (each) => each.count, invalid: (each) => each.invalid };
   return typesIn(rows).flatMap(([type, isSummed]) =>
@@ -50,6 +50,7 @@ export function saveView({ advertiser, times }, { view, fields, windows: [window
 export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
   const { advertiser, currency, times } = account;
   const types = typeColumns(lines.map(([row]) => row));
+  if (lines.some(([row]) => row.missing)) types.push(["priced_without_a_value", (row) => row.missing]);
   const rounded = (number) => (number == null ? null : Number(number.toFixed(6)));
   const marked = windows.some(({ incomplete }) => incomplete);
   const rows = lines.map(([row, { start, end, kind, version, epoch, incomplete = false }]) => [

@@ -4,6 +4,7 @@ import { byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { count, moneyIn, signed } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
 import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
+import { isAdded } from "./types.js";
 
 const CAUSES = { amendment: "late events", epoch: "new rules", rates: "new prices" };
 const COLUMNS = [
@@ -21,16 +22,20 @@ const priceOf = ({ rates }, line, name) =>
   line.unpriced ? "0" : (line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name]);
 
 /** A line's added and summed types and their prices, in words. Its amount includes them. */
-function typesOf({ types = {}, prices = {} }) {
-  const counted = Object.entries(types).map(([name, each]) => {
-    const missing = each.missing ? `, ${each.missing} without a value` : "";
-    return `${name}: ${each.count}${each.sum ? `, sum ${each.sum}${missing}` : ""}`;
+function typesOf({ types = {}, prices: own, lines = [{ prices: own }] }) {
+  // An adjustment's prices are those of the `lines` that its campaign would be billed now.
+  const prices = lines.flatMap((line) => Object.entries(line.prices ?? {}));
+  const counted = Object.entries(types).flatMap(([name, each]) => {
+    const sumHasPrice = prices.some(([type, price]) => type === name && price.of_sum);
+    const sum = each.sum && (sumHasPrice || Number(each.sum)) ? `, sum ${each.sum}` : "";
+    const missing = sumHasPrice && each.missing ? `, ${each.missing} without a value` : "";
+    return sum || isAdded(name) ? `${name}: ${each.count}${sum}${missing}` : [];
   });
-  const priced = Object.entries(prices).map(([name, { each, of_sum }]) => {
+  const priced = prices.map(([name, { each, of_sum }]) => {
     const parts = [each && `${each} each`, of_sum && `${of_sum} times its sum`];
     return `${name} costs ${parts.filter(Boolean).join(" plus ")}`;
   });
-  return [...counted, ...priced].join("; ");
+  return [...counted, ...new Set(priced)].join("; ");
 }
 
 const typesColumn = (rows) => (rows.some(typesOf) ? [{ title: "By type", kind: "words", value: typesOf }] : []);

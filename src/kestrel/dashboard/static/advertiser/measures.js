@@ -8,9 +8,14 @@ const SPECK = 1e-6;
 export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / impressions : null);
 
 export function measuresFor(account) {
-  const noRates = () => (account.rates === null ? "no rates are set" : "waiting for the rates");
+  const noRates = () => {
+    if (account.rates !== null) return "waiting for the rates";
+    return account.pricedFrom ? `rates begin on ${account.times.full(account.pricedFrom)}` : "no rates are set";
+  };
   const formats = {};
-  const money = ([currency, amount]) => (formats[currency] ??= moneyIn(currency))(amount);
+  /** Rounds as invoices do. Cutting off a float's last digits lets an exact half be seen as one. */
+  const money = ([currency, amount]) =>
+    (formats[currency] ??= moneyIn(currency, { roundingMode: "halfEven" }))(amount.toFixed(9));
   /** One for each currency in which something was spent. They are never added. */
   const amounts = ({ spend, otherSpend = {} }) => {
     if (spend == null) return [NONE];

@@ -8,6 +8,7 @@ import { isAdded } from "./types.js";
 
 const POLL_MS = 60_000;
 const SHOWN = 3;
+const EMPTY_SUM = "0.000000";
 const FIGURES = ["impressions", "clicks"];
 
 const reason = (notice) => ["The reason given: “", foreign(notice), /[.!?]$/.test(notice) ? "” " : "”. "];
@@ -27,9 +28,19 @@ function movesOfTypes(before = {}, after = {}) {
       isAdded(type) &&
         from.count !== to.count &&
         `billable ${type} events went from ${count(from.count)} to ${count(to.count)}`,
-      from.sum !== to.sum && `the sum of ${type} events went from ${sum(from)} to ${sum(to)}`,
+      (from.sum ?? EMPTY_SUM) !== (to.sum ?? EMPTY_SUM) &&
+        `the sum of ${type} events went from ${sum(from)} to ${sum(to)}`,
     ].filter(Boolean);
   });
+}
+
+function whatMoved(replay) {
+  if (!replay || !moves(replay)) return "counts";
+  const counts = ({ types = {}, ...basic }) => ({
+    ...basic,
+    types: Object.fromEntries(Object.entries(types).map(([type, { count }]) => [type, { count }])),
+  });
+  return moves({ before: counts(replay.before), after: counts(replay.after) }) ? "counts" : "sums";
 }
 
 /** A replay's figures cover only the minutes that it replayed, so the sentence speaks for no others. */
@@ -111,7 +122,7 @@ export class Replays {
     return element(
       "p",
       {},
-      element("strong", {}, `New rules changed some of your past counts (epoch ${epoch}). `),
+      element("strong", {}, `New rules changed some of your past ${whatMoved(replays[epoch])} (epoch ${epoch}). `),
       replays[epoch] && this.#describe(replays[epoch]),
       notes[epoch] && reason(notes[epoch]),
       "A change to what was already billed is an adjustment on the invoice that follows. ",
