@@ -136,7 +136,17 @@ class Shelf:
         return {advertiser: window.keys for advertiser, window in self._windows(view, minute).items()}
 
     def size(self, view: str, minute: int, advertiser: bytes) -> int:
-        return self._windows(view, minute, advertiser).get(advertiser, _EMPTY).keys
+        packed, waiting = self._as_it_lies(view, minute, advertiser)
+        return packed.keys + max((tally.size(advertiser, minute, minute + 1) for tally in waiting.values()), default=0)
+
+    def peek(self, view: str, minute: int, advertiser: bytes) -> tuple[bytes, View]:
+        """A window's pieces, for `unpack`, and the tallies with the rows that are still to be packed."""
+        packed, waiting = self._as_it_lies(view, minute, advertiser)
+        return packed.pieces, waiting
+
+    def _as_it_lies(self, view: str, minute: int, advertiser: bytes) -> tuple[_Window, View]:
+        tallies, waiting = self._arriving.get((view, minute), ({}, {}))
+        return self._minutes.get((view, minute), {}).get(advertiser, _EMPTY), tallies if advertiser in waiting else {}
 
     def spaces(self, view: str, minute: int) -> set[Space]:
         pieces = (piece for each in self._windows(view, minute).values() for piece in _decode_pieces(each.pieces))
@@ -147,8 +157,11 @@ class Shelf:
         return [piece.cells(self._zstd[1])[space] for piece in pieces if space in piece.spaces]
 
     def remove(self, view: str, minute: int, advertiser: bytes) -> dict[Space, list[Cells]]:
+        return self.unpack(self._windows(view, minute, advertiser).pop(advertiser, _EMPTY).pieces)
+
+    def unpack(self, pieces: bytes) -> dict[Space, list[Cells]]:
         found: dict[Space, list[Cells]] = {}
-        for piece in _decode_pieces(self._windows(view, minute, advertiser).pop(advertiser, _EMPTY).pieces):
+        for piece in _decode_pieces(pieces):
             for space, cells in piece.cells(self._zstd[1]).items():
                 found.setdefault(space, []).append(cells)
         return found

@@ -52,11 +52,33 @@ class Addition(NamedTuple):
     seconds: NDArray[np.int64] | None = None
 
 
+class CopiedWindow(NamedTuple):
+    """An advertiser's minute of a view, as it was at one moment. Its parts are not yet unpacked or added up."""
+
+    view: str
+    minute: int
+    advertiser: str
+    parts: list[tuple[Space, Cells]]
+    shelved: bytes
+
+    def open(self) -> "Tallies":
+        """They hold nothing else."""
+        tallies = Tallies()
+        rows = tallies.shelf.unpack(self.shelved)
+        for space, cells in self.parts:
+            rows.setdefault(space, []).append(cells)
+        tallies.load_window(self.minute, utf8(self.advertiser), rows)
+        return tallies
+
+    def rows(self) -> dict[Space, Cells]:
+        return self.open().rows(self.advertiser, self.minute, self.minute + 1, view=self.view).get(self.minute, {})
+
+
 class Tallies:
     """Its rows depend only on which events it has been given, and not on their order or on who counted them first.
 
     Each space has a tally, except `Space.second`. When the tallies of views grow too large, they move to the shelf. A
-    window comes back when it is read.
+    window comes back when it is read, unless the reader takes a `copy_window`.
     """
 
     def __init__(self) -> None:
@@ -177,15 +199,32 @@ class Tallies:
     def _recall(self, view: str, minute: int, advertiser: bytes) -> int:
         """Brings a window back from the shelf, and returns how many rows that were."""
         self._check_whole()
-        total, self._lacks_rows = 0, True
-        for space, cells in self.shelf.remove(view, minute, advertiser).items():
+        self._lacks_rows = True
+        total = self.load_window(minute, advertiser, self.shelf.remove(view, minute, advertiser))
+        self._lacks_rows = False
+        return total
+
+    def load_window(self, minute: int, advertiser: bytes, parts: dict[Space, list[Cells]]) -> int:
+        total = 0
+        for space, cells in parts.items():
             total += (count := len(measures := tables.measures_of(cells)))
             owner = Text(advertiser, np.array([0, len(advertiser)], INT32), 0, 1, 1, np.zeros(count, INT32))
             rows = owner, tables.names_of(cells), np.full(count, minute), None, np.ones(count, BOOL), measures
             self._load(space, Addition(*rows))
         self._apply_overflow(minute, minute + bool(total))
-        self._lacks_rows = False
         return total
+
+    def copy_window(self, view: str, minute: int, advertiser: str) -> CopiedWindow:
+        """It copies only what lies in tallies, which `VIEW_BYTES` bounds for all windows together."""
+        self._check_whole()
+        shelved, waiting = self.shelf.peek(view, minute, name := utf8(advertiser))
+        parts = [
+            (space, Cells(names, counts, space.code))
+            for own, tally in (*self._others.get(view, {}).items(), *waiting.items())
+            for space in (own, own.second)
+            for _, names, counts in tally.cells(name, minute, minute + 1, None, True, space.is_second)
+        ]
+        return CopiedWindow(view, minute, advertiser, parts, shelved)
 
     def _check_whole(self) -> None:
         if self._lacks_rows:

@@ -21,6 +21,7 @@ from kestrel.archive.query import TooMany, too_many
 from kestrel.counting.cells import Cells
 from kestrel.counting.fold import Fold
 from kestrel.counting.spaces import Space
+from kestrel.counting.tallies import CopiedWindow
 from kestrel.errors import Invalid, Overloaded
 from kestrel.overload import REFUSE_AFTER_S
 from kestrel.serving import calendar, source
@@ -186,6 +187,7 @@ class DirectReads:
         waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
         check_readable(partition.timeline, read.query.edges[0], read.query.edges[-1])
         fields, captured = _check_view(partition, read.query), capture(partition.timeline, read.query, cells)
+        captured = replace(captured, view_windows=_copy_view(partition, read.query))
         job = write_large, replace(captured, most_rows=SMALL_ROWS) if lane == "series" else captured, read.csv
         written, ranked, tag = await read_files(self._node, partition, lane, captured.blocks, *job)
         first, *others = cast(list[bytes], written)
@@ -198,11 +200,14 @@ def _check_view(partition: Partition, query: Query) -> tuple[str, ...]:
 
 
 def _cells_of(fold: Fold, query: Query, minute: int) -> dict[int, dict[Space, Cells]]:
-    rows, scope = fold.counter.tallies.rows, (query.advertiser, minute, minute + 1)
-    cells = rows(*scope, view=query.view).get(minute, {}) if query.view else {}
-    if query.campaign is not None or not query.view:
-        cells |= rows(*scope, query.campaign).get(minute, {})
-    return {minute: cells} if cells else {}
+    if query.view and query.campaign is None:
+        return {}
+    return fold.counter.tallies.rows(query.advertiser, minute, minute + 1, query.campaign)
+
+
+def _copy_view(partition: Partition, query: Query) -> list[CopiedWindow]:
+    minutes = provisional_minutes(partition.timeline, query) if query.view else ()
+    return [source.fold_of(partition).counter.tallies.copy_window(query.view, at, query.advertiser) for at in minutes]
 
 
 async def _copy_cells(partition: Partition, query: Query) -> dict[int, dict[Space, Cells]]:

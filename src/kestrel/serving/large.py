@@ -23,6 +23,7 @@ from kestrel.counting.cells import Cells
 from kestrel.counting.figures import tallies_of
 from kestrel.counting.schedule import partly_summed
 from kestrel.counting.spaces import OVERFLOW, Part, Space
+from kestrel.counting.tallies import CopiedWindow
 from kestrel.errors import Invalid
 from kestrel.serving import calendar, render, top
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Tally, with_other
@@ -48,6 +49,8 @@ class Capture(Struct, frozen=True):
     blocks: list[FileRef]
     cells: dict[int, dict[Space, Cells]]
     """Of the provisional minutes."""
+    view_windows: list[CopiedWindow] = []
+    """The job adds these to the cells."""
     most_rows: float = math.inf
     """The job raises `TooMany` once it has done the work of reading so many counts."""
 
@@ -93,6 +96,10 @@ class _Scanned(NamedTuple):
 
 
 def _scan(store: FileStore, captured: Capture) -> _Scanned:
+    cells = dict(captured.cells)
+    for window in captured.view_windows:
+        cells[window.minute] = cells.get(window.minute, {}) | window.rows()
+    captured = replace(captured, cells=cells)
     query, timeline, ranked = captured.query, captured.timeline, None
     history, exact = (store, captured.blocks, timeline.schedule), exact_edges(timeline, query.edges)
     marks = read_counts(*history, query.advertiser, "", exact)  # No campaign is named so.

@@ -7,9 +7,9 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import astuple, replace
 
@@ -43,7 +43,7 @@ from kestrel.serving.messages import (
     selection_of,
 )
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Watermark
-from kestrel.serving.views import live_rows
+from kestrel.serving.views import copy_live_rows, live_rows
 from kestrel.serving.windows import Query, Top, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import joined
@@ -67,9 +67,23 @@ _CROWD = 8
 """A load for this many streams starts their own worker. Until then they share the one for queries."""
 
 
+class _CopiedView(NamedTuple):
+    subject: Subject
+    windows: dict[int, Callable[[], bytes]]
+    rows: int
+
+
+class Draft(NamedTuple):
+    """An update, and the large views that are still to be rendered into it. All are from one position."""
+
+    update: Update
+    views: list[_CopiedView]
+
+
 def install(node: Host) -> None:
-    node.network.converse(Fetches, _Publisher(node).take)
-    node.network.handle(Fetch, partial(_stand_in, node))
+    publisher = _Publisher(node)
+    node.network.converse(Fetches, publisher.take)
+    node.network.handle(Fetch, publisher.stand_in)
     node.network.handle(Load, partial(_load, node))
 
 
@@ -79,6 +93,7 @@ class _Publisher:
     def __init__(self, node: Host) -> None:
         self._node = node
         self._waiting: dict[tuple[int, bool], list[tuple[Session, int, Fetch]]] = {}
+        self._rendering = asyncio.Lock()
 
     def take(self, session: Session, request: Fetches) -> None:
         for number, fetch in request.fetches.items():
@@ -98,21 +113,58 @@ class _Publisher:
         until = time.monotonic() + _SLICE_S
         for session, number, fetch in waiting:
             outcome = self._node.closed or (self._answer(fetch) if may_answer else None)
-            session.send(Fetched(number, outcome))
+            if isinstance(outcome, Draft) and outcome.views:
+                self._node.spawn(self._send_rendered(session, number, outcome))
+            else:
+                session.send(Fetched(number, outcome.update if isinstance(outcome, Draft) else outcome))
             if time.monotonic() > until:
                 await asyncio.sleep(0)
                 until = time.monotonic() + _SLICE_S
 
-    def _answer(self, fetch: Fetch) -> Update | None:
-        try:
+    def _answer(self, fetch: Fetch) -> Draft | None:
+        with _surviving():
             partition = self._node.leading(fetch.partition)
             if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
                 self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
             return _read(partition, fetch, fetch.confirm)
-        except Exception as error:  # No request may stop a node.
-            if not isinstance(error, KestrelError):
-                logger.exception("reading the change feed of partition %d failed", fetch.partition)
-            return None
+        return None
+
+    async def stand_in(self, fetch: Fetch) -> Update:
+        draft = _read(await source.partition_for(self._node, fetch, END_OF_TIME), fetch, False)
+        return await self._render(draft) if draft.views else draft.update
+
+    async def _send_rendered(self, session: Session, number: int, draft: Draft) -> None:
+        outcome = None
+        with _surviving():
+            outcome = await self._render(draft)
+        session.send(Fetched(number, outcome))
+
+    async def _render(self, draft: Draft) -> Update:
+        """However many fetches wait, a turn of the loop renders one window, whose keys are limited."""
+        update = draft.update
+        async with self._rendering:
+            for subject, windows, rows in draft.views:
+                texts, size = [], 0
+                while windows and size <= STREAMED_BYTES:
+                    await asyncio.sleep(0)
+                    size += len(text := windows.pop(minute := min(windows))())
+                    texts.append((minute, [subject], [text]))
+                if size > STREAMED_BYTES:
+                    update.refused.append(subject)
+                else:
+                    update.windows.extend(texts)
+                    update.costs.append((subject, size + _VIEW_ROW_BYTES * rows))
+        return update
+
+
+@contextlib.contextmanager
+def _surviving() -> Iterator[None]:
+    """No request may stop a node."""
+    try:
+        yield
+    except Exception as error:
+        if not isinstance(error, KestrelError):
+            logger.exception("reading a change feed failed")
 
 
 async def _still_leads(node: Host, partition: int) -> bool:
@@ -123,18 +175,14 @@ async def _still_leads(node: Host, partition: int) -> bool:
     return True
 
 
-async def _stand_in(node: Host, fetch: Fetch) -> Update:
-    return _read(await source.partition_for(node, fetch, END_OF_TIME), fetch, False)
-
-
-def _read(partition: Partition, fetch: Fetch, is_current: bool) -> Update:
+def _read(partition: Partition, fetch: Fetch, is_current: bool) -> Draft:
     """Only a confirmed leader can say that the log has lost the sender's position."""
     if partition.timeline.position < fetch.since and not is_current:
         raise NotLeader(f"this replica has not reached position {fetch.since}")
-    return update(partition.state, source.fold_of(partition), fetch, source.watermark(partition, fetch))
+    return draft_update(partition.state, source.fold_of(partition), fetch, source.watermark(partition, fetch))
 
 
-def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
+def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Draft:
     timeline, feed = state.timeline, state.feed
     since = fetch.since if fetch.since <= timeline.position and not timeline.has_lost(fetch.since) else 0
     changed = feed.folded(since, timeline, fold, fetch.watched_until, fetch.watched)
@@ -162,7 +210,8 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
     windows = [(minute, [*each], [*each.values()]) for minute, each in reply.by_minute.items() if each]
     left_out = list(reply.large), reply.costs, reply.refused, reply.full
     changed = changed if since else None
-    return Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
+    update = Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
+    return Draft(update, reply.views)
 
 
 class _Windows:
@@ -176,6 +225,7 @@ class _Windows:
         self.large: dict[Subject, None] = {}
         self.costs: list[tuple[Subject, int]] = []
         self.refused: list[Subject] = []
+        self.views: list[_CopiedView] = []
 
     def add_changed(self, interest: Interest) -> None:
         selections = [subject for subject in interest.subjects if not isinstance(subject, str)]
@@ -203,13 +253,32 @@ class _Windows:
         needed, total = sum(map(rows.__getitem__, changed)), sum(rows.values())
         if max([needed, *rows.values()]) > STREAMED_ROWS or total * SHORTEST_ROW_BYTES > STREAMED_BYTES:
             self.refused.append(subject)
-        elif not self.costs or total * SHORTEST_ROW_BYTES < self.room:
-            size = 0
-            for index, minute in enumerate(rows):
-                if total <= STREAMED_ROWS or index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
-                    text = self.by_minute[minute][subject] = self._render(subject, minute)
-                    size += len(text) + (_VIEW_ROW_BYTES * rows[minute] if selection_of(subject).view else 0)
-            self.costs.append((subject, size))
+            return
+        row_bytes = _VIEW_ROW_BYTES if selection_of(subject).view else SHORTEST_ROW_BYTES
+        if not (self.costs or self.views) or total * row_bytes < self.room:
+            fitting = (  # Each takes its room before the next is weighed.
+                minute
+                for index, minute in enumerate(rows)
+                if total <= STREAMED_ROWS or index <= len(changed) or rows[minute] * row_bytes < self.room
+            )
+            (self._copy_view if selection_of(subject).view else self._add_large)(subject, fitting)
+
+    def _add_large(self, subject: Subject, minutes: Iterable[int]) -> None:
+        texts = {minute: self._render(subject, minute) for minute in minutes}
+        if (size := sum(map(len, texts.values()))) > STREAMED_BYTES:
+            self.refused.append(subject)
+            return
+        for minute, text in texts.items():
+            self.by_minute[minute][subject] = text
+        self.costs.append((subject, size))
+
+    def _copy_view(self, subject: Subject, minutes: Iterable[int]) -> None:
+        windows, total, selection = {}, 0, astuple(selection_of(subject))
+        for minute in minutes:
+            windows[minute] = copy_live_rows(self._fold.counter, self._schedule, minute, *selection)
+            total += (rows := self._rows(subject, minute))
+            self.room -= _VIEW_ROW_BYTES * rows
+        self.views.append(_CopiedView(subject, windows, total))
 
     def _has_room(self) -> bool:
         """Ask only with something to add."""
@@ -256,7 +325,8 @@ class _Windows:
         advertiser, campaign, names, view = astuple(selection_of(subject))
         if view:
             text = live_rows(self._fold.counter, self._schedule, minute, advertiser, campaign, names, view)
-            self.room -= len(text) + _VIEW_ROW_BYTES * self._rows(subject, minute)
+            campaigns = self._fold.size(advertiser, minute, minute + 1)
+            self.room -= len(text) + _VIEW_ROW_BYTES * self._rows(subject, minute) + 2 * campaigns
         elif names is None:
             self.room -= len(text := self._fold.render(advertiser, minute, campaign))
         else:

@@ -1,6 +1,7 @@
 """Which minutes have a view, and a view's provisional windows. Pure."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -18,6 +19,7 @@ from kestrel.times import format_minute
 
 if TYPE_CHECKING:
     from kestrel.counting.definition import Counter  # It needs NumPy, which serving processes do without.
+    from kestrel.counting.tallies import Tallies
 
 _NAMED_RANGES, _NAMED_VIEWS = 5, 8
 _decode_rows = msgspec.json.Decoder(list[Tally]).decode
@@ -96,9 +98,37 @@ def live_rows(
     view: str,
 ) -> bytes:
     """A provisional window's JSON from the value of `rows` on."""
-    tallies, names = counter.tallies, None if top is None else sorted({*top})
+    total = partial(counter.total, advertiser, minute, campaign)
+    return _rows(counter.tallies, total, schedule, minute, advertiser, campaign, top, view)
+
+
+def copy_live_rows(
+    counter: "Counter",
+    schedule: Schedule,
+    minute: int,
+    advertiser: str,
+    campaign: str | None,
+    top: tuple[str, ...] | None,
+    view: str,
+) -> Callable[[], bytes]:
+    """Gives later what `live_rows` would give now."""
+    total, window = counter.total(advertiser, minute, campaign), counter.tallies.copy_window(view, minute, advertiser)
+    return lambda: _rows(window.open(), lambda: total, schedule, minute, advertiser, campaign, top, view)
+
+
+def _rows(
+    tallies: "Tallies",
+    total: Callable[[], Tally],
+    schedule: Schedule,
+    minute: int,
+    advertiser: str,
+    campaign: str | None,
+    top: tuple[str, ...] | None,
+    view: str,
+) -> bytes:
+    names = None if top is None else sorted({*top})
     if tallies.rows(advertiser, minute, minute + 1, OVERFLOW, view, named=False):
-        return view_rows({}, counter.total(advertiser, minute, campaign), overflow=True)
+        return view_rows({}, total(), overflow=True)
     if campaign is not None:
         if names is None:
             rows = tallies.rows(advertiser, minute, minute + 1, view=view)
@@ -107,4 +137,4 @@ def live_rows(
     text = tallies.render_view(view, advertiser, minute, names)
     if top is None:
         return text + NO_OTHERS
-    return with_other(text, counter.total(advertiser, minute, campaign) - sum(_decode_rows(text), Tally()))
+    return with_other(text, total() - sum(_decode_rows(text), Tally()))
