@@ -72,10 +72,7 @@ paused twice. Of 105 imports, 42 were killed, 34 refused and 29 finished. Each o
 ## What it can't do
 
 - A copy under a new name and salt counts again, and so does a sorted copy in the same command as its original. The user has said that they differ.
-- Rows that were imported as one source count again if they are later appended to another: an independent tester counted 8 rows as 12. Checking
-  growth for overlaps would stop two servers' growing logs for good, since a known source can't take a salt. The error for a changed file had
-  advised a new source without warning of this, and now warns.
-- A row that only its own partition rejects, as beside a lost archive, is taken and can't be mended.
+- Bugs [563](bug-563-source-grew-into-another.md) and [568](bug-568-row-rejected-by-its-partition.md) were once listed here as limits. Their files say what remains.
 - Nothing lists or forgets a source on request.
 
 ## Lines of code

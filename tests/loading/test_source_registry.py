@@ -18,8 +18,8 @@ def source(first_row, spans, salt=b""):
     return Source(fingerprint, int(array["first"].min()), int(array["last"].max()), array.tobytes())
 
 
-def record(stored, upgraded=0, oldest=0, imported_before=False, **sources):
-    stored |= registry.changes_for(Claim(sources, imported_before), stored, upgraded, oldest)
+def record(stored, upgraded=0, oldest=0, imported_before=False, apart_from=(), **sources):
+    stored |= registry.changes_for(Claim(sources, imported_before, [*apart_from]), stored, upgraded, oldest)
     for name in [name for name, value in stored.items() if not value]:
         del stored[name]
 
@@ -93,3 +93,31 @@ def test_a_full_registry_first_widens_spans_and_forgets_only_what_has_expired(mo
     assert "day0" in stored
     record(stored, oldest=20, **day(99))
     assert "day0" not in stored and {"day2", "day99"} <= stored.keys()
+
+
+@pytest.mark.parametrize("first_row", [b"a", b"b"])
+def test_no_error_advises_a_new_salt_for_rows_that_an_earlier_release_may_have_imported(first_row):
+    record(stored := {}, upgraded=100, east=source(b"a", [(1, 10, 20)], b"salt"))
+    with pytest.raises(Conflict, match="--imported-before"):
+        record(stored, upgraded=100, west=source(first_row, [(1, 15, 25)]))
+    with pytest.raises(Conflict, match="only the rows that were never imported"):
+        record(stored, upgraded=100, west=source(first_row, [(1, 15, 25)], b"salt"))
+
+
+def test_a_source_grows_into_another_only_once_they_are_declared_to_differ():
+    def grown(name, last):
+        old = registry.decode(stored[name])
+        fingerprint = replace(old.fingerprint, version=old.fingerprint.version + 1)
+        return {name: replace(source(b"", [(1, old.first, last)]), fingerprint=fingerprint)}
+
+    stored = {}
+    for at, name in enumerate("abcde"):
+        record(stored, **{name: source(name.encode(), [(1, 10 * at, 10 * at + 5)], b"salt" * (name == "c"))})
+    record(stored, **grown("a", 9))
+    with pytest.raises(Conflict, match="'a' has grown to overlap the source 'b'"):
+        record(stored, **grown("e", 99), **grown("a", 10))
+    record(stored, apart_from="b", **grown("a", 10))
+    record(stored, **grown("a", 29))
+    with pytest.raises(Conflict, match="--apart-from 'd'"):
+        record(stored, apart_from="b", **grown("a", 30))
+    record(stored, **grown("a", 30), **grown("d", 36))

@@ -52,6 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
         "--id-salt", metavar="NAME", help="this source has other events than one that it resembles; repeat it each time"
     )
     add("--imported-before", action="store_true", help="0.4.0 or older imported this file, and it has at most grown")
+    add("--apart-from", action="append", default=[], metavar="SOURCE", help="that source holds other events than this")
 
     add = parser.add_argument_group("the run").add_argument
     add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
@@ -120,8 +121,8 @@ def _assumed_types(args: argparse.Namespace) -> tuple[str, ...]:
 
 def _source_names(args: argparse.Namespace) -> list[str]:
     """One for each file, if ids are made."""
-    if not args.make_ids and (args.source is not None or args.imported_before):
-        raise Invalid("--source and --imported-before need --make-ids; a file with ids needs neither")
+    if not args.make_ids and (args.source is not None or args.imported_before or args.apart_from):
+        raise Invalid("--source, --imported-before and --apart-from need --make-ids; a file with ids needs none")
     if args.make_ids and args.source is None and not args.dry_run:
         raise Invalid(
             "--make-ids needs --source NAME. The cluster remembers the file by that name, so that no row counts "
@@ -230,7 +231,7 @@ async def _load(
                 if names:
                     spool = Spool(cleanup.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
                     named = dict(zip(names, sources, strict=True))
-                    await loader.claim(named, args.from_line, spool, args.imported_before)
+                    await loader.claim(named, args.from_line, spool, args.imported_before, args.apart_from)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError) as error:

@@ -75,7 +75,15 @@ OPERATIONS = {
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),
     "GET /v1/sources": Operation(
         "Read what is remembered of an imported file",
-        record(source=nullable(_FINGERPRINT), clock=COUNT, oldest=COUNT, newest=COUNT),
+        record(
+            source=nullable(_FINGERPRINT),
+            clock=COUNT,
+            oldest=COUNT,
+            newest=COUNT,
+            partitions=COUNT,
+            unrecorded=COUNT,
+            forgotten=COUNT,
+        ),
         required={"name": NAME},
     ),
     "POST /v1/sources": Operation(
@@ -83,8 +91,18 @@ OPERATIONS = {
         record(recorded=said(FLAG, "False if another import has changed one of them since it was read.")),
         body=record(
             sources=mapping(record(fingerprint=_FINGERPRINT, first=COUNT, last=COUNT, optional={"spans": TEXT})),
-            optional={"imported_before": FLAG},
+            optional={"imported_before": FLAG, "apart_from": array(TEXT)},
         ),
+    ),
+    "GET /v1/sources/barred": Operation(
+        "List the minutes whose events a partition rejects",
+        record(floor=COUNT, lost=array(array(COUNT))),
+        optional={"partition": COUNT},
+    ),
+    "POST /v1/sources/matches": Operation(
+        "Look a file's rows up in the log, for a time of which no sources are recorded",
+        record(logged=TEXT, counts=TEXT),
+        body=record(places=array({"type": "array"}), keys=TEXT, optional={"salt": TEXT}),
     ),
     "GET /v1/counts": Operation(
         "Read counts",

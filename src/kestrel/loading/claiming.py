@@ -18,6 +18,7 @@ from time import monotonic
 from typing import IO
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -27,7 +28,9 @@ from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading import cleaning
 from kestrel.loading.fingerprints import Comparison, Hashed, hashed
-from kestrel.loading.rows import Events, Reject
+from kestrel.loading.rowids import numbers_in
+from kestrel.loading.rows import Events, Integers, Reject
+from kestrel.loading.screening import Reasons, Screen
 from kestrel.loading.source import Part, Source, read_next, usable_parts
 from kestrel.sources import wire
 from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, check_name
@@ -76,9 +79,12 @@ class Spool:
 
 
 class Claimant:
-    def __init__(self, transport: Transport, patience: float, spool: Spool, imported_before: bool) -> None:
+    def __init__(
+        self, transport: Transport, patience: float, spool: Spool, imported_before: bool, apart_from: Sequence[str]
+    ) -> None:
         self._transport, self._patience = transport, patience
         self._spool, self._imported_before = spool, imported_before
+        self._apart_from, self._screen = [*apart_from], Screen(self._call)
         self._parts: dict[Source, list[Part]] = {}
         self._answered_at = 0.0
 
@@ -93,7 +99,7 @@ class Claimant:
                 if found := await self._read(name, source, parts, answers[name]):
                     claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
                     room -= len(claimed[name].spans)
-            body = msgspec.json.encode(Claim(claimed, self._imported_before))
+            body = msgspec.json.encode(Claim(claimed, self._imported_before, self._apart_from))
             if (await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"]:
                 return
             if any(source.size is None for source in sources.values()):
@@ -140,6 +146,7 @@ class Claimant:
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
         spooled: list[Part] = []
+        in_doubt: dict[int, tuple[Hashed, list[Reject]]] = {}
         converting: deque[asyncio.Future[tuple[Part, Hashed, list[Reject]]]] = deque()
         try:
             while (part := await read_next(parts)) or converting:
@@ -149,20 +156,50 @@ class Claimant:
                     kept, hashes, rejects = await converting.popleft()
                     if self._imported_before and answer.source is None:
                         _refuse_uncleaned(source, rejects)
-                    comparison.add(hashes, rejects)
+                    kept, hashes = _without(kept, hashes, await self._screen.barred(hashes), source)
+                    if len(self._doubtful(hashes, answer)):
+                        in_doubt[len(spooled)] = hashes, rejects[-1:]
+                    else:
+                        comparison.add(hashes, rejects)
                     spooled.append(kept)
         finally:
             await asyncio.gather(*converting, return_exceptions=True)
+        if in_doubt:
+            doubtful = np.concatenate([self._doubtful(hashes, answer) for hashes, _ in in_doubt.values()])
+            reasons = await self._screen.matched(source, spooled, doubtful, answer.partitions)
+            for at, (hashes, rejects) in in_doubt.items():
+                spooled[at], left = _without(spooled[at], hashes, reasons, source)
+                comparison.add(left, rejects)
         return spooled
+
+    def _doubtful(self, part: Hashed, answer: Answer) -> Integers:
+        """The new rows that may have been imported all the same, by an earlier release or before a loss."""
+        may_be_old = part.indexes < answer.source.rows if answer.source else self._imported_before
+        is_doubtful = (part.times < answer.forgotten) | ((part.times < answer.unrecorded) & may_be_old)
+        doubtful: Integers = part.indexes[part.is_new & is_doubtful]
+        return doubtful
 
     async def _call(self, request: Request) -> Reply:
         try:
             return await self._transport.call(request, self._patience)
         except NotFound as error:
             raise Conflict(
-                "--make-ids needs /v1/sources, which this gateway lacks. Upgrade the cluster and run "
+                f"--make-ids needs {request.path}, which this gateway lacks. Upgrade the cluster and run "
                 "`kestrel cluster finish-upgrade`, or let your proxy pass that path on"
             ) from error
+
+
+def _without(part: Part, hashes: Hashed, reasons: Reasons, source: Source) -> tuple[Part, Hashed]:
+    """Rejects new rows of a spooled part."""
+
+    def convert() -> Events:
+        events = part.convert()
+        ids = events.decoded(source.mapping.added_types or ()).columns.text("id").to_arrow()
+        return events.without({at: own[row] for at, row in enumerate((numbers_in(ids) - 1).tolist()) if row in own})
+
+    if not (own := reasons and {row: reasons[row] for row in hashes.indexes.tolist() if row in reasons}):
+        return part, hashes
+    return Part(part.last_line, convert), hashes._replace(is_new=hashes.is_new & ~np.isin(hashes.indexes, [*own]))
 
 
 def _refuse_uncleaned(source: Source, rejects: list[Reject]) -> None:

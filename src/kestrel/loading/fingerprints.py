@@ -20,6 +20,7 @@ from kestrel.loading.measures import fitted
 from kestrel.loading.rowids import RowIds, numbers_in
 from kestrel.loading.rows import Events, Integers, Mask, Reject
 from kestrel.loading.source import Part
+from kestrel.names import partition_of
 from kestrel.sources import wire
 from kestrel.sources.wire import BLOCKS, REJECTED_BYTES, SPAN, TIME_BITS, Answer, Fingerprint
 from kestrel.times import format_time
@@ -41,8 +42,10 @@ class Hashed(NamedTuple):
     events: Hashes
     advertisers: Hashes
     times: Integers
-    is_sent: Mask
-    """False if it is rejected now, as for its time. An earlier import may have taken it all the same."""
+    partitions: Integers | None
+    """None if the cluster doesn't say how many it has."""
+    is_new: Mask
+    """Whether this import takes it, and no earlier one has."""
 
 
 def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tuple[Events, Hashed]:
@@ -60,13 +63,26 @@ def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tup
     json = (part.convert_for_digest() if part.convert_for_digest else events).json
     whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
     events, flawed = fitted(events, mapping, part.flaws)
-    for index in valid[_among(was_taken, numbers - 1)].tolist() if flawed else ():
+    is_known = _among(was_taken, numbers - 1)
+    for index in valid[is_known].tolist() if flawed else ():
         flawed.pop(index, None)  # It is too late to mend it.
+    # With --click-column a row has two events. It is taken or rejected whole, or its click could never be mended.
+    flaws = {int(numbers[at]): flawed[int(valid[at])] for at in np.flatnonzero(np.isin(valid, [*flawed]))}
+    is_flawed = np.isin(numbers, [*flaws])
+    flawed = dict(zip(valid[is_flawed].tolist(), map(flaws.__getitem__, numbers[is_flawed].tolist()), strict=True))
     reasons = reasons | too_old | too_new | flawed
+    partitions = _partitions(columns.text("advertiser"), answer.partitions) if answer.partitions else None
+    is_new = ~(is_known | np.isin(valid, [*reasons]))
     return (
         events.without(reasons),
-        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, ~np.isin(valid, [*reasons])),
+        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, partitions, is_new),
     )
+
+
+def _partitions(advertisers: Text, count: int) -> Integers:
+    names = advertisers.to_arrow().dictionary_encode()
+    homes = np.array([partition_of(name, count) for name in names.dictionary.to_pylist()], np.int64)
+    return homes.take(np.asarray(names.indices))
 
 
 def _among(taken: Mask, indexes: Integers) -> Mask:
@@ -97,7 +113,7 @@ class _Digest:
 
 
 class Comparison:
-    """Of one file, whose parts are added in order. It raises `Conflict` if the file differs from its source."""
+    """Of one file, whose parts are added in any order. It raises `Conflict` if the file differs from its source."""
 
     def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
         self._known = known
@@ -121,7 +137,7 @@ class Comparison:
 
     def add(self, part: Hashed, rejects: list[Reject]) -> None:
         was_taken = _among(self.was_taken, part.indexes)
-        is_taken = was_taken | part.is_sent
+        is_taken = was_taken | part.is_new
         self._old.add(part, was_taken)
         self._new.add(part, is_taken)
         blocks, places = np.divmod(part.indexes, self._old.block_rows)
@@ -129,7 +145,8 @@ class Comparison:
         self._block_lines[blocks[is_first]] = part.lines[is_first]
         self._taken_among(int(part.indexes.max(initial=-1)) + 1)[part.indexes[is_taken]] = True
         self._spans = _widened(self._spans, part.advertisers[is_taken], part.times[is_taken].astype(np.uint64))
-        self._last_reject = rejects[-1] if rejects else self._last_reject
+        if rejects and (not self._last_reject or rejects[-1].line >= self._last_reject.line):
+            self._last_reject = rejects[-1]
 
     def finish(self, ids: RowIds) -> wire.Source | None:
         """What the cluster must record before the file is sent. None if it is a new source with nothing to send."""

@@ -74,9 +74,16 @@ class Loader:
     async def _get(self, path: str) -> Any:
         return (await self._client.transport.call(Request("GET", path), self._patience)).json()
 
-    async def claim(self, sources: dict[str, Source], from_line: int, spool: Spool, imported_before: bool) -> None:
+    async def claim(
+        self,
+        sources: dict[str, Source],
+        from_line: int,
+        spool: Spool,
+        imported_before: bool,
+        apart_from: Sequence[str] = (),
+    ) -> None:
         """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
-        claimant = Claimant(self._client.transport, self._patience, spool, imported_before)
+        claimant = Claimant(self._client.transport, self._patience, spool, imported_before, apart_from)
         self.claiming = True
         try:
             await claimant.claim(sources, from_line)

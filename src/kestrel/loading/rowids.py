@@ -19,7 +19,7 @@ from kestrel.loading.values import each, plain
 
 class RowIds:
     def __init__(self, salt: str | None, seed: bytes = b"") -> None:
-        self._salt = [] if salt is None else [sha256(utf8(salt)).hexdigest()[:16]]
+        self.salt = "" if salt is None else sha256(utf8(salt)).hexdigest()[:16]
         self.first_row = b""
         """The digest of the first row that could be parsed."""
         self.seed = seed
@@ -44,7 +44,7 @@ class RowIds:
         keys = hash_keys(Text.from_arrow(pa.repeat(self.seed.hex(), count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
         parts = pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string())
-        return pc.binary_join_element_wise(*parts, *self._salt, "-")
+        return pc.binary_join_element_wise(*parts, *filter(None, [self.salt]), "-")
 
 
 def numbers_in(ids: pa.Array) -> Integers:

@@ -3,19 +3,22 @@
 from __future__ import annotations
 
 import asyncio
+from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from kestrel import levels
-from kestrel.errors import Unavailable
+from kestrel.errors import Invalid, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
+from kestrel.names import partition_of
 from kestrel.serving import source as serving
 from kestrel.serving.host import Host
 from kestrel.settings import MINUTE_MS
-from kestrel.sources import registry
-from kestrel.sources.wire import PARTITION, Answer, Claim, check_name
+from kestrel.sources import lookups, registry
+from kestrel.sources.wire import LOOKUP_S, PARTITION, Answer, Barred, Claim, Lookup, Matches, check_name
 from kestrel.timeline.records import Sources
 from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
@@ -41,7 +44,11 @@ def install(node: Host) -> None:
     keeper = Keeper(node)
     node.network.handle(ReadSource, keeper.read, stoppable=True)
     node.network.handle(RecordSources, keeper.record, stoppable=True)
+    node.network.handle(lookups.ReadBarred, partial(lookups.read_barred, node), stoppable=True)
+    node.network.handle(lookups.FindMatches, partial(lookups.find_matches, node), stoppable=True)
     if node.api is not None:
+        node.api.route("GET", "/v1/sources/barred", keeper.barred, Access.INGEST)
+        node.api.route("POST", "/v1/sources/matches", keeper.matches, Access.INGEST, only_reads=True)
         node.api.route("GET", "/v1/sources", keeper.get, Access.INGEST)
         node.api.route("POST", "/v1/sources", keeper.post, Access.INGEST)
 
@@ -66,11 +73,35 @@ class Keeper:
         order = await asyncio.to_thread(read_claim)
         return json_response({"recorded": await serving.ask_leader(self._node, PARTITION, order, bool)})
 
+    async def barred(self, request: Request) -> Response:
+        levels.require(self._node.view.level, request.path)
+        partition = int(request.choice("partition", *map(str, range(self._node.view.settings.partitions))))
+        return json_response(await serving.ask_leader(self._node, partition, lookups.ReadBarred(partition), Barred))
+
+    async def matches(self, request: Request) -> Response:
+        levels.require(self._node.view.level, request.path)
+        lookup = await asyncio.to_thread(request.json, Lookup)
+        partition, *others = {partition_of(name, self._node.view.settings.partitions) for name, _ in lookup.places}
+        known = await serving.ask_leader(self._node, PARTITION, ReadSource(""), Answer)
+        if others or max(minute for _, minute in lookup.places) * MINUTE_MS >= max(known.unrecorded, known.forgotten):
+            raise Invalid("places must lie in one partition, and in a time for which no sources are recorded")
+        question = lookups.FindMatches(partition, sorted(lookup.places), lookup.keys, lookup.salt)
+        return json_response(await serving.ask_leader(self._node, partition, question, Matches, LOOKUP_S))
+
     async def read(self, request: ReadSource) -> Answer:
-        timeline = (await self._confirmed()).timeline
+        timeline = (partition := await self._confirmed()).timeline
         stored = timeline.sources.get(request.name)
         fingerprint = registry.decode(stored).fingerprint if stored else None
-        return Answer(fingerprint, timeline.time, _oldest(timeline), timeline.time + timeline.settings.ahead_ms)
+        ahead_ms = timeline.settings.ahead_ms
+        answer = Answer(fingerprint, timeline.time, _oldest(timeline), timeline.time + ahead_ms)
+        if timeline.level < 6:
+            return answer
+        return replace(
+            answer,
+            partitions=timeline.settings.partitions,
+            unrecorded=timeline.upgraded and timeline.upgraded + ahead_ms,
+            forgotten=partition.lost_until and (timeline.lost_at or timeline.time) + ahead_ms,
+        )
 
     async def record(self, request: RecordSources) -> bool:
         """Safe to repeat. False if another import has changed one of the sources since the loader read it."""

@@ -40,21 +40,23 @@ def changes_for(claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest
             raise Invalid(f"the source {name!r} must keep its rows and their ids; use `kestrel import`")
         changed[name] = source
     if added := {name: source for name, source in changed.items() if name not in known}:
-        _check_first_rows(added, known, claim)
-        _check_spans(added, known, claim)
+        may_be_old = any(source.first < upgraded for source in added.values())
         if not claim.imported_before:
             _check_upgrade(added, upgraded)
+        _check_first_rows(added, known, _remedy(may_be_old))
+        _check_spans(added, known, claim, _remedy(may_be_old))
+    _check_growth({name: source for name, source in changed.items() if name in known}, known, claim)
     values = {name: encode(source) for name, source in changed.items()}
     return values | _room(known | changed, {**stored, **values}, oldest, claim)
 
 
-def _remedy(claim: Claim) -> str:
-    if claim.imported_before:  # A new salt would count the rows that were imported before again.
+def _remedy(may_be_old: bool) -> str:
+    if may_be_old:  # A new salt would count the rows that were imported before again.
         return "If it is another file, put only the rows that were never imported into a source with an --id-salt"
     return "If it holds other events, import it with an --id-salt of its own"
 
 
-def _check_first_rows(added: dict[str, Source], known: dict[str, Source], claim: Claim) -> None:
+def _check_first_rows(added: dict[str, Source], known: dict[str, Source], remedy: str) -> None:
     names_by_salt = defaultdict[bytes, dict[bytes, str]](dict)
     for name, source in (known | added).items():
         salt = source.fingerprint.salt
@@ -63,12 +65,12 @@ def _check_first_rows(added: dict[str, Source], known: dict[str, Source], claim:
             if name in added and (other := alike.get(salt) if salt else next(iter(alike.values()), None)):
                 raise Conflict(
                     f"the new source {name!r} has the same first row as the source {other!r}. If it is a version of "
-                    f"that file, import it alone with --source {other!r}. {_remedy(claim)}"
+                    f"that file, import it alone with --source {other!r}. {remedy}"
                 )
             alike[salt] = name
 
 
-def _check_spans(added: dict[str, Source], known: dict[str, Source], claim: Claim) -> None:
+def _check_spans(added: dict[str, Source], known: dict[str, Source], claim: Claim, remedy: str) -> None:
     salts = {source.fingerprint.salt for source in added.values()}
     others = {
         name: source
@@ -79,8 +81,32 @@ def _check_spans(added: dict[str, Source], known: dict[str, Source], claim: Clai
         name, other = [*added][pair[0]], [*others][pair[1]]
         raise Conflict(
             f"the new source {name!r} overlaps the source {other!r} in time, for an advertiser that both have. If it "
-            f"is a version of that file, import it alone with --source {other!r}. {_remedy(claim)}"
+            f"is a version of that file, import it alone with --source {other!r}. {remedy}"
         )
+
+
+def _check_growth(grown: dict[str, Source], known: dict[str, Source], claim: Claim) -> None:
+    """Sources were declared to differ if they have different salts, share a command, or already overlap."""
+
+    def check(ours: list[str], theirs: list[str]) -> None:
+        if not (theirs and _overlapping([grown[name] for name in ours], [known[name] for name in theirs])):
+            return
+        if len(ours) > len(theirs):
+            for half in ours[::2], ours[1::2]:
+                check(half, theirs)
+        elif len(theirs) > 1:
+            for half in theirs[::2], theirs[1::2]:
+                check(ours, half)
+        elif not _overlapping([known[ours[0]]], [known[theirs[0]]]):
+            raise Conflict(
+                f"the source {ours[0]!r} has grown to overlap the source {theirs[0]!r} in time, for an advertiser "
+                "that both have. If that source's rows were appended to it, remove them. If the two hold different "
+                f"events, pass --apart-from {theirs[0]!r} once"
+            )
+
+    rivals = sorted(known.keys() - claim.sources.keys() - {*claim.apart_from})
+    for salt in {source.fingerprint.salt for source in grown.values()}:
+        check(*([name for name in names if known[name].fingerprint.salt == salt] for names in (grown, rivals)))
 
 
 def _check_upgrade(added: dict[str, Source], upgraded: int) -> None:
@@ -88,8 +114,8 @@ def _check_upgrade(added: dict[str, Source], upgraded: int) -> None:
         if source.first < upgraded and not source.fingerprint.salt:
             raise Conflict(
                 f"the new source {name!r} has events from before the cluster's upgrade at {format_time(upgraded)}, "
-                "and earlier releases recorded no sources. If the file was never imported, pass --id-salt NAME. "
-                "If it was, and has at most grown since, pass --imported-before"
+                "and earlier releases recorded no sources. If no version of the file was ever imported, pass "
+                "--id-salt NAME. If it was, and has at most grown since, pass --imported-before"
             )
 
 

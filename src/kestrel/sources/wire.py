@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 
@@ -19,7 +21,14 @@ TIME_BITS = 44
 """Enough for any event's time."""
 SPAN = np.dtype([("advertiser", "<u8"), ("first", "<u8"), ("last", "<u8")])
 """The hash of an advertiser, and the times of its first and last event."""
+KEY = np.dtype([("content", "<u8"), ("event", "<u8")])
+"""The hashes of an event's main fields, without and with its id."""
+KEYS_IN_LOOKUP = 65_536
+PLACES_IN_LOOKUP = 4096
+LOOKUP_S = 600.0
 
+Place = tuple[str, int]
+"""An advertiser and a minute."""
 Digest = Annotated[bytes, Meta(max_length=32)]
 Time = Annotated[int, Meta(ge=0, lt=2**TIME_BITS)]
 Count = Annotated[int, Meta(ge=1, lt=2**40)]
@@ -51,9 +60,43 @@ class Answer(Struct, frozen=True):
     oldest: int
     newest: int
     """The cluster now takes events from `oldest` to `newest`. The loader rejects others, so that they can be mended."""
+    partitions: Annotated[int, levels.NEW] = 0
+    """0 until they answer with `Barred` and `Matches`."""
+    unrecorded: Annotated[int, levels.NEW] = 0
+    """Earlier events may have been imported by a release that recorded no sources."""
+    forgotten: Annotated[int, levels.NEW] = 0
+    """Earlier events may belong to a source whose record was lost."""
 
-    def after(self, milliseconds: int) -> "Answer":
-        return Answer(self.source, *(time + milliseconds for time in (self.clock, self.oldest, self.newest)))
+    def after(self, ms: int) -> "Answer":
+        return replace(self, clock=self.clock + ms, oldest=self.oldest + ms, newest=self.newest + ms)
+
+
+class Barred(Struct, frozen=True):
+    """The minutes whose events a partition rejects: those before its floor, and those around lost archives."""
+
+    floor: int
+    lost: list[tuple[int, int]]
+
+
+class Lookup(Struct, frozen=True, forbid_unknown_fields=True):
+    """Asks about the logged events that have made ids."""
+
+    places: Annotated[list[tuple[str, Time]], Meta(min_length=1, max_length=PLACES_IN_LOOKUP)]
+    """Of one partition."""
+    keys: Annotated[bytes, Meta(min_length=1, max_length=KEYS_IN_LOOKUP * KEY.itemsize)]
+    salt: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""
+    """As it ends their ids. If it is empty, they may have any."""
+
+    def __post_init__(self) -> None:
+        if len(self.keys) % KEY.itemsize:
+            raise ValueError(f"each key has {KEY.itemsize} bytes")
+
+
+class Matches(Struct, frozen=True):
+    logged: bytes
+    """For each key, whether the log has that event."""
+    counts: bytes
+    """And in 32 bits, under how many ids it has that content."""
 
 
 class Source(Struct, frozen=True, forbid_unknown_fields=True):
@@ -74,11 +117,13 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("every span must lie between first and last")
 
 
-class Claim(Struct, frozen=True, forbid_unknown_fields=True):
+class Claim(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """All the files of one command. It is recorded whole or not at all."""
 
     sources: Annotated[dict[str, Source], Meta(max_length=SOURCES_IN_COMMAND)]
     imported_before: bool = False
+    apart_from: Annotated[list[str], levels.NEW] = []
+    """Sources that hold other events than these, although these may have grown into their time."""
 
 
 def check_name(name: str) -> str:

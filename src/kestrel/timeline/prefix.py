@@ -147,6 +147,8 @@ class Prefix(Struct):
     """Set if this log is a stripe."""
     own_counts_floor: Annotated[int | None, levels.NEW] = None
     """Set once counts have a retention of their own."""
+    lost_at: Annotated[int, levels.NEW] = 0
+    """A log time at or after the last range in `lost`."""
 
     @property
     def table(self) -> FileTable:

@@ -97,10 +97,13 @@ class Timeline(Prefix):
             self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
         if entry.count > 1 and not entry.events and not entry.payload:
             self.lost.append((entry.position - 1, entry.last))
+            self.lost_at = 0
             # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
             self.closings = [Closing(each.until, min(each.through, entry.position - 1)) for each in self.closings]
             if self.following:  # Until its home has checked that no gathered record is gone.
                 self.following.accepting = False
+        if self.lost and not self.lost_at and self.level >= 6:
+            self.lost_at = entry.time
         self.position, self.time = entry.last, entry.time
         if self.announced:
             exemptions.place_exemptions(self, entry)

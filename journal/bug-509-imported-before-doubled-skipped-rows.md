@@ -1,0 +1,15 @@
+# Bug 509: `--imported-before` counted again the rows that 0.4.0 had left out
+
+- **Found by:** a model that wrote none of the code.
+- **How it showed:** a report repeated the last 500 rows of another, and 0.4.0 imported it with `--lookalikes skip`. After the
+  upgrade, those rows counted again.
+- **Cause:** the flag took every row as either logged under its own id or new. Nothing records which rows were left out.
+- **Fix:** such a file's rows are looked up in the log before they are taken. A row is rejected if its id is missing, and an event
+  of another file has the same main fields. The comparison is exact, and no row is skipped without a message.
+- **Other options:** taking every row after the last logged one as new would double a file whose end was left out. Asking the user
+  fails because few remember an old flag. Neither was built.
+- **Cost:** one search of the file's minutes. A new event that equals another file's in every compared field is rejected too, and
+  needs a file of its own. An ingest token can test guesses about imported events of those times.
+- **Still open:** 0.4.0 also left out rows whose time or campaign had been edited, and those aren't found. Nothing is looked up
+  below level 6, or by 0.5.0's loader.
+- **Test:** `tests/loading/test_unrecorded_rows.py`, with the real 0.4.0.

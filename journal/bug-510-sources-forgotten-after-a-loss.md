@@ -1,0 +1,15 @@
+# Bug 510: after an accepted loss of partition 0, a source doubled in sound partitions
+
+- **Found by:** a model that wrote none of the code.
+- **How it showed:** a file's first row had been mended. After the loss the file was imported again, as the runbook says, and its
+  rows counted twice.
+- **Cause:** ids depend on the first row that the source began with, and only the lost record had its digest.
+- **Fix:** the timeline notes the time of a loss. New rows from before it are looked up in the log, as for
+  [509](bug-509-imported-before-doubled-skipped-rows.md). Those that survive under other ids are rejected, and the lost ones are
+  sent.
+- **Other options:** refusing every new source with earlier events would stop the sending that recovers the lost rows. The digest
+  can't be recovered from the ids.
+- **Cost:** those of 509. Every later import of such a file rejects the same rows again, and exits with 1.
+- **Still open:** an edit to a forgotten source's rows can't be noticed. A cluster that is restored from a later backup no longer
+  knows that the loss was accepted.
+- **Test:** `tests/loading/test_unrecorded_rows.py`.
