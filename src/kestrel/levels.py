@@ -91,11 +91,13 @@ def trimmed(value: object, level: int = OLDEST) -> object:
         unused = {name for name, default in defaults.items() if items[name] == default}
         if not value.__struct_config__.array_like:
             if value.__struct_config__.omit_defaults:  # The encoder would not take a trimmed copy for the default.
-                unused |= {name for name in items if any(items[name] is each for each in value.__struct_defaults__)}
+                optional = zip(reversed(items), reversed(value.__struct_defaults__), strict=False)
+                unused |= {name for name, default in optional if items[name] is default}
             return replace(value, **{name: UNSET if name in unused else trimmed(items[name], level) for name in items})
         while next(reversed(items)) in unused:
             items.popitem()
-        value = tuple(items.values())
+        tag = value.__struct_config__.tag
+        value = (*(() if tag is None else (tag,)), *items.values())
     if isinstance(value, tuple | list):
         return value if _LEAVES.issuperset(map(type, value)) else [trimmed(each, level) for each in value]
     return {key: trimmed(each, level) for key, each in value.items()} if isinstance(value, dict) else value

@@ -61,10 +61,13 @@ def test_it_says_if_etcd_lacks_revocations_or_knows_of_a_retired_secret(start_cl
         retire(old)
         old.stop()
         with successor(old, tmp_path / "refusing", *in_etcd) as refusing:
-            for choice in KEEP, END:  # Whoever has the secret can make new tokens.
-                assert "had retired" in refusal(refusing, "restore", backup, choice)
+            assert "had retired" in refusal(refusing, "restore", backup, KEEP)
             assert command(refusing, retire(refusing), "restore", backup, KEEP).returncode == 0
             expect(refusing, ended=[kept])
+        with successor(old, tmp_path / "warned", *in_etcd) as warned:
+            result = warned.cli("restore", backup, END)
+            assert result.returncode == 0 and "had retired after the backup" in result.stderr
+            expect(warned, ended=[kept])
         etcd.kill(0)
         shutil.rmtree(tmp_path / "etcd/e0")
         (tmp_path / "snapshot").rename(tmp_path / "etcd/e0")

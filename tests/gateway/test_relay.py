@@ -306,7 +306,9 @@ def test_a_handshake_that_has_been_answered_ends_at_once_while_new_ones_wait(pai
             for byte in up.read():
                 client.sendall(bytes([byte]))
             down.write(client.recv(1 << 16))
-        pair.web.do(lambda: setattr(pair.node.server._handshakes, "_rest_until", time.monotonic() + 600))
+        handshakes = pair.node.server._handshakes
+        for budget in handshakes._budget, handshakes._light_budget:
+            pair.web.do(lambda budget=budget: setattr(budget, "rest_until", time.monotonic() + 600))
         client.sendall(up.read())
         eventually(lambda: pair.holds() == (1, 0, 0))
 

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.schedule import number_ranges
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Unavailable
 from kestrel.partition.submit import Archived, Outcome
-from kestrel.settings import END_OF_TIME
-from kestrel.slowpath.lost_files import accept_loss, describe_absences
-from kestrel.timeline.records import Missing
+from kestrel.settings import END_OF_TIME, Settings
+from kestrel.slowpath.lost_files import DESCRIBED, accept_loss, describe_absences
+from kestrel.timeline.absences import Absence
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Level, Missing
 from kestrel.timeline.timeline import Timeline
 from tests.simulator.lost_files import lose
 from tests.simulator.oracle import Broken
@@ -120,6 +122,56 @@ def test_an_accepted_loss_keeps_counts_and_epoch_and_lets_a_replay_finish():
             await call(world, "client", scene.leader.name, Archived(scene.number, held.position), 2)
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize("level", [5, 6])
+def test_events_that_are_archived_after_their_archive_was_given_up_mark_its_minutes(level):
+    async def story(world):
+        scene, files = await with_old_archive(world)
+        partition, name = leading(world, scene.number), files["archive"].name
+        lose(world, files["archive"])
+        for process in world.processes.values():
+            if replica := process.partitions.get(scene.number):
+                replica.timeline.level = level
+        with patch("kestrel.slowpath.duties._archive", unavailable):
+            await scene.sender.offer(scene.event("c", world.start_ms))
+            assert not (await accept_loss(partition.node.files.fetch, partition, name)).held
+        await soon(lambda: partition.timeline.absent[name].held, 90)
+        await partition.propose(Level(6))
+        assert await scene.window() == ("exact", "amendment", 2)
+        assert INCOMPLETE in (await scene.reader.read("acme", True, scene.leader.name)).windows
+
+    async def unavailable(*_):
+        raise Unavailable("no step yet")
+
+    simulate(SEED, story)
+
+
+def test_late_events_stop_waiting_once_an_index_of_open_windows_is_back():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a", "b")
+        await scene.until(scene.closes_at + 5000)
+        partition = leading(world, scene.number)
+        (index,) = partition.timeline.select("index")
+        put_back = lose(world, index)
+        await partition.propose(Missing((index.name,)))
+        sending = asyncio.create_task(scene.send("a", "c"))
+        await soon(lambda: partition.timeline.absent[index.name].held, 15)
+        assert partition.timeline.absent[index.name].end > partition.timeline.exact_until + 1
+        put_back()
+        await asyncio.wait_for(sending, 10)
+        assert await scene.window() == ("exact", "amendment", 3) and not partition.timeline.absent
+
+    simulate(SEED, story)
+
+
+def test_status_names_the_files_that_can_be_given_up_before_all_others():
+    timeline = Timeline(Settings())
+    for number, kind in enumerate(["index"] * DESCRIBED + ["books"] * DESCRIBED + ["archive"]):
+        file = FileRef(f"0/{number}", kind, 1, b"", 1, 10, 11)
+        timeline.absent[file.name] = Absence.of(file, timeline.settings)
+    assert f"accept-loss {file.name}`" in describe_absences(timeline)[0]
 
 
 def test_counts_lost_with_their_archive_are_not_served_until_both_are_given_up():

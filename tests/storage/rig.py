@@ -56,6 +56,10 @@ class Rig:
         return self.nodes["a"].files.shortfall(0)
 
     @property
+    def routes(self):
+        return {0: self.replica.route}
+
+    @property
     def missing_copies(self):
         return self.shortfall.missing
 

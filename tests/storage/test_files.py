@@ -97,6 +97,12 @@ async def test_fetching_passes_over_dead_and_damaged_holders(rig):
     assert not rig.nodes["d"].files.store.names(0)
 
 
+async def test_a_copy_that_is_put_back_on_a_replica_is_fetched_although_that_is_no_holder(rig):
+    ref = replace(rig.write(), holders=("d", "e", "f"))
+    await rig.nodes["d"].files.fetch([ref])
+    assert rig.copies(ref) == "ad"
+
+
 async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig, monkeypatch):
     monkeypatch.setattr(files, "STRAGGLER_S", 0)
     monkeypatch.setattr(connection, "HANDSHAKE_S", 3600)

@@ -1,5 +1,6 @@
 """What an operator sees of an upgrade, and what finishing refuses, beside real nodes of each earlier release."""
 
+import os
 import subprocess
 import sys
 
@@ -56,6 +57,9 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     # An old gateway rewrites a new node's record.
     assert cluster.post("/v1/nodes/n1/undrain", node=spare).status == 202
     assert cluster.send([event("through the old gateway")], node=spare).status == 200
+    through_old = {**os.environ, "KESTREL_URL": cluster.gateways[spare], "KESTREL_TOKEN": cluster.admin_token}
+    refused = subprocess.run([*clusters.KESTREL, "cluster", "finish-upgrade"], env=through_old, capture_output=True)
+    assert refused.returncode == 1 and b"earlier release" in refused.stderr
     cluster.pause(spare)
     wait_until(lambda: cluster.status(0)["summary"]["nodes_up"] == 3, "the old gateway to be missed")
     assert "because n3 last ran" in refusal(cluster)

@@ -67,6 +67,23 @@ def test_no_part_of_a_record_drops_an_unknown_field():
         decode_record(encode_record({"type": "Expire", "floor": 1, "of_a_later_release": 2}))
 
 
+class Sparse(Struct, omit_defaults=True):
+    required: int
+    flag: bool = True
+    added: Annotated[bool, levels.NEW] = False
+    count: int = 0
+
+
+class Tagged(Struct, array_like=True, tag=7):
+    required: int
+    added: Annotated[int, levels.NEW] = 0
+
+
+@pytest.mark.parametrize("value", [Sparse(0, False), Tagged(0)])
+def test_trimming_keeps_all_that_is_not_new(value):
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(levels.trimmed(value, 5)), type=type(value)) == value
+
+
 class Widened(Struct):
     old: int = 0
     added: Annotated[list[int], levels.NEW] = []

@@ -86,7 +86,8 @@ async def _begin(node: Host, request: Request) -> Response:
         loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
         await node.restore_lock.write(loading, revision)
     ended = begin.end_tokens or ENDED + begin.cluster in node.view.revoked
-    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread))
+    retired = sorted(node.keyring.secrets.keys() & later.retired)
+    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired))
 
 
 async def _may_follow_update(node: Host, current: Restore, begin: Begin) -> bool:

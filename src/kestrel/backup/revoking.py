@@ -56,7 +56,7 @@ async def check_request(begin: Begin) -> None:
 
 async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token) -> set[str]:
     """Raises if the cluster accepts a secret that the old one retired, or if the caller's own token would end."""
-    if retired := node.keyring.secrets.keys() & {*begin.retired, *later.retired}:
+    if retired := node.keyring.secrets.keys() & {*begin.retired, *(later.retired if begin.keep_tokens else ())}:
         raise Conflict(
             f"this cluster accepts the secret {min(retired)}, which the backed-up one had retired. "
             "Retire it here too, as under 'Rotating the secret' in docs/deploy.md, and restore again"
@@ -78,7 +78,7 @@ async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token)
 
 async def carry_out(view: ClusterView, begin: Begin, later: Later, revoked: set[str], caller: Token) -> None:
     await lineage.inherit(view.meta, begin.lineage | later.lineage)
-    await rotation.inherit(view, {*begin.retired, *later.retired})
+    await rotation.inherit(view, {*begin.retired, *(later.retired if begin.keep_tokens else ())})
     # These go first, so that no gateway refuses a spared token even for a moment.
     await view.revoke(*{SPARED + each for each in spared_in(revoked)} - view.revoked)
     await view.revoke(*revoked - view.revoked)

@@ -21,6 +21,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from kestrel import levels
 from kestrel.cli import admin_token, configure, options
 from kestrel.cli.output import note, plural, say, whole_file
 from kestrel.client import Client
@@ -297,7 +298,9 @@ def _finish_upgrade(client: Client, args: argparse.Namespace) -> None:
     try:
         level = client.call("POST", "/v1/upgrade/finish")["level"]
     except NotFound:
-        raise Conflict("a gateway still runs the earlier release; upgrade every node before finishing") from None
+        level = levels.OLDEST
+    if level < levels.NEWEST:
+        raise Conflict("a gateway still runs an earlier release; upgrade every node before finishing")
 
     def obstacle() -> str:
         nodes = _whole_status(client).nodes

@@ -296,9 +296,11 @@ class Transfers:
         if await self._is_arriving(ref):
             failures, outcome = [f"{self._node.name}: it is being copied there"], Withheld
         async with self._turns[urgency]:
-            while sources:
-                source = self._best_of(sources)
-                sources.remove(source)
+            replicas = self._answering_replicas(ref)
+            while sources or replicas:
+                source = self._best_of(sources or replicas)
+                sources.discard(source)
+                replicas.discard(source)
                 try:
                     await self._copy_from(source, ref, urgency)
                     return None
@@ -317,6 +319,11 @@ class Transfers:
                         self._node.network.send(source, Suspect(ref))
         causes = "; ".join(failures) or "no other node holds it"
         return outcome(f"no copy of {ref.name} can be fetched ({causes})", (ref.name,))
+
+    def _answering_replicas(self, ref: FileRef) -> set[str]:
+        """An operator may put a lost file back on any of them, whether or not it is a holder."""
+        route = self._node.view.routes.get(partition_of_file(ref.name))
+        return {name for name in (route.nodes if route else ()) if not self._rank(name)[0]} - {self._node.name}
 
     def _best_of(self, sources: set[str]) -> str:
         now = time.monotonic()

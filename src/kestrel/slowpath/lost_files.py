@@ -138,7 +138,7 @@ class Backfiller:
     async def _track_copies(self) -> bool:
         """Records which absent files are back, or gone again, since their backfill may be many minutes away."""
         timeline = self._partition.timeline
-        watched = {name: each.found for name, each in timeline.absent.items() if _needs_operator(timeline, each)}
+        watched = {name: each.found for name, each in timeline.absent.items() if _is_watched(timeline, each)}
         lacking = set(await unfetchable(self._fetch, timeline, watched)) if watched else set()
         if back := tuple(name for name, found in watched.items() if not found and name not in lacking):
             return await self._partition.propose(Found(back, refolds=True))
@@ -238,6 +238,12 @@ def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
     return not (absence.accepted or file.bucket or is_staged or can_rebuild(timeline, file))
 
 
+def _is_watched(timeline: Timeline, absence: Absence) -> bool:
+    """An index is rebuilt only once its windows have closed. Level 5 lets late events wait for that in any case."""
+    is_open_index = absence.file.kind == "index" and absence.end > timeline.exact_until and timeline.level >= 6
+    return is_open_index or _needs_operator(timeline, absence)
+
+
 def advise(timeline: Timeline, absence: Absence) -> str:
     if absence.found:
         return "it is recounted once no other file of those minutes is lacking"
@@ -256,9 +262,13 @@ def advise(timeline: Timeline, absence: Absence) -> str:
 
 
 def describe_absences(timeline: Timeline) -> list[str]:
-    """For status."""
+    """For status. Files that can be given up come first, since the others may stay absent until they are."""
+
+    def rank(each: Absence) -> tuple[bool, bool]:
+        return each.found or not _needs_operator(timeline, each), each.file.kind in ("books", "list")
+
     alarms = []
-    for each in timeline.absent.values():
+    for each in sorted(timeline.absent.values(), key=rank):
         if not each.settled:
             effects = ["late events there wait"] if each.held and not each.accepted else []
             if each.uncounted_from < each.end:

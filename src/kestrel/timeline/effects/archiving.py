@@ -6,6 +6,7 @@ from kestrel.timeline import records
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.effects.common import add_files, drop_files, mark_span, note_revision
 from kestrel.timeline.effects.exemptions import note_late
+from kestrel.timeline.effects.losses import mark_later_losses
 from kestrel.timeline.effects.stripes import archive_rounds
 from kestrel.timeline.prefix import Closing, Prefix
 from kestrel.timeline.revisions import note_advertisers
@@ -47,6 +48,7 @@ def cut_over(timeline: Prefix, record: records.Cutover) -> bool:
         timeline.deferred = Absence.of(timeline.files[name], timeline.settings).holding(*waiting)
     for name in timeline.absent.keys() & record.held.keys():
         timeline.absent[name] = timeline.absent[name].holding(*record.held[name])
+    mark_later_losses(timeline, timeline.absent.keys() & record.held.keys())
     archive_rounds(timeline, record)
     return True
 

@@ -1,5 +1,7 @@
 """Files that go missing, come back, or are given up. See `docs/lost-files.md`."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from kestrel.settings import END_OF_TIME
@@ -70,7 +72,7 @@ def _find(timeline: Prefix, absence: Absence, refolds: bool) -> None:
             timeline.refolded = timeline.position
         absence = absence.ended_at(timeline.closed_until if absence.owes_counts else 0)
         timeline.switched = timeline.position
-    elif refolds and absence.file.kind == "archive" and timeline.exact_until < absence.end:
+    elif refolds and absence.file.kind in ("archive", "index") and timeline.exact_until < absence.end:
         if absence.uncounted_from < absence.end:
             timeline.refolded = timeline.position
         absence, timeline.switched = replace(absence, refolded=True).ended_at(timeline.exact_until), timeline.position
@@ -86,12 +88,25 @@ def accept_loss(timeline: Prefix, record: records.AcceptLoss) -> bool:
         timeline.nameless = joined([*timeline.nameless, minutes]) if timeline.unnamed else timeline.nameless
     first = absence.start if absence.file.kind == "block" else absence.uncounted_from
     timeline.absent[record.removed[0]] = replace(absence, accepted=True, uncounted_from=first)
-    if absence.held and absence.file.kind == "archive":  # Those events will never be counted.
+    mark_lost_events(timeline, timeline.absent[record.removed[0]])
+    timeline.switched = timeline.position
+    return True
+
+
+def mark_lost_events(timeline: Prefix, absence: Absence) -> None:
+    """Events that wait for an archive which was given up will never be counted."""
+    if absence.held and absence.frozen:
         timeline.incomplete = joined([*timeline.incomplete, (absence.start, absence.end)])
         for span in [span for span in timeline.spans if absence.overlaps(span.start, span.end)]:
             mark_span(timeline, max(span.start, absence.start), min(span.end, absence.end), span.through, "amendment")
-    timeline.switched = timeline.position
-    return True
+        timeline.switched = timeline.position
+
+
+def mark_later_losses(timeline: Prefix, names: Iterable[str]) -> None:
+    """For events that were saved before an archive was given up, and archived afterwards. Level 5 leaves no mark."""
+    for absence in (timeline.absent[name] for name in sorted(names) if timeline.level >= 6):
+        if any(outside(timeline.incomplete, max(absence.start, timeline.counts_floor), absence.end)):
+            mark_lost_events(timeline, absence)
 
 
 def backfill(timeline: Prefix, record: records.Backfill) -> bool:

@@ -6,6 +6,7 @@ from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.settings import LaterSalt
 from kestrel.timeline import records
+from kestrel.timeline.effects.losses import mark_later_losses
 from kestrel.timeline.prefix import Prefix
 
 
@@ -15,6 +16,7 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
     if record.level <= timeline.level:
         return False
     before, timeline.level = timeline.level, record.level
+    mark_later_losses(timeline, timeline.absent)
     if before >= 5:
         return True
     settings, timeline.upgraded = timeline.settings, timeline.time

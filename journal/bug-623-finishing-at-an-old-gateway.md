@@ -1,0 +1,9 @@
+# Bug 623: `finish-upgrade` reported success at a gateway of 0.5.0
+
+**Found by** a model that wrote none of the code. It printed "The upgrade is finished: the cluster is at level 5". No release had it.
+
+**Cause.** The command knew an old gateway only by the 404 of 0.4.0.
+
+**Fix.** It fails unless the cluster reaches its own release's level.
+
+**Tests.** The first test of `tests/upgrade/test_finishing.py`.
