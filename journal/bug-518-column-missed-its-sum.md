@@ -7,5 +7,7 @@
 - **Fix:** it asks `GET /v1/measured-fields`, and fits the events to those fields after conversion, in one place for all formats.
   A pipe asks again for each part, and so also learns of added types. Keeping the header's spelling would have moved the fault to
   those who sum `winprice` today.
-- **Cost:** one more request for a file, and two for each part of a pipe. `--dry-run` has no cluster to ask.
+- **What failed:** the first version missed `Win Price`, which respelled sample files showed. It also let the flags of `consume` drop the field.
+- **Still open:** a sum that is declared after the import must use the spelling in the log.
+- **Cost:** a consumer with mapping flags asks every second. An import makes one more request for a file, and two for each part of a pipe. `--dry-run` has no cluster to ask.
 - **Test:** `tests/loading/test_measured_columns.py`.

@@ -47,9 +47,12 @@ def measured(events):
     return [(float(amount_of(str(each.get("winPrice"))) or 0), key_of(each.get("Device Type"))) for each in events]
 
 
-@pytest.mark.parametrize("names", [("winPrice", "Device Type"), ("WINPRICE", "device-type")])
-@pytest.mark.parametrize("flags", [{}, {"drop_unmapped": True}, {"columns": {"id": ("id", "winprice", "device_type")}}])
+@pytest.mark.parametrize(
+    "names", [("winPrice", "Device Type"), ("WINPRICE", "device-type"), ("Win Price", "deviceType")]
+)
+@pytest.mark.parametrize("flags", [{}, {"drop_unmapped": True}, None])
 def test_a_column_reaches_its_field_however_it_is_spelled_and_whatever_else_reads_it(load, names, flags):
+    flags = {"columns": {"id": ("id", *names)}} if flags is None else flags
     events, reasons = load(dict(zip(names, ([2.5], ["tv"]), strict=True)), **flags)
     assert (measured(events), reasons) == ([(2.5, "tv")], [])
 
@@ -104,6 +107,7 @@ def test_a_pipe_learns_of_a_type_and_a_sum_that_are_declared_while_it_runs(start
         wait_until(counts, "the first event")
         assert cluster.cli("cluster", "set", "--add-type", "sale").returncode == 0
         assert cluster.cli("replay", "--sum", "sale=netRevenue", "--from", "1h", "--yes").returncode == 0
+        wait_until(lambda: all(ok(cluster.get("/v1/measured-fields", node=n))["sums"] for n in range(3)), "the field")
         error = pipe.communicate(f'2,sale,a,c,{minute},"1,234.75"\n3,sale,a,c,{minute},"1,234"\n')[1]
     assert "line 4: netRevenue '1,234' is ambiguous" in error
     wait_until(lambda: counts().get("types", {}).get("sale", {}).get("sum") == "1234.750000", "the sum")

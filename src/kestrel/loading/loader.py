@@ -16,7 +16,7 @@ from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
 from kestrel.loading.duplicates import Duplicates
-from kestrel.loading.measures import fitted
+from kestrel.loading.measures import fitted, with_measured_fields
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject
 from kestrel.loading.source import Part, Source, check_start, parts_from, read_next
@@ -63,13 +63,12 @@ class Loader:
         await self._learn_fields(sources)
 
     async def _learn_fields(self, sources: Sequence[Source]) -> None:
-        added, summed, viewed = (), {}, ()
-        with suppress(NotFound):  # Release 0.4.0 has neither path, and 0.5.0 only the first.
-            added = tuple(name for name in (await self._get("/v1/types"))["types"] if name not in BUILT_IN_TYPES)
-            fields = await self._get("/v1/measured-fields")
-            summed, viewed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}, tuple(fields["views"])
+        mapping = await with_measured_fields(sources[0].mapping, self._client.transport, self._patience)
+        with suppress(NotFound):  # Release 0.4.0 has no added types.
+            types = (await self._get("/v1/types"))["types"]
+            mapping = replace(mapping, added_types=tuple(name for name in types if name not in BUILT_IN_TYPES))
         for source in sources:
-            source.mapping = replace(source.mapping, added_types=added, summed=summed, viewed=viewed)
+            source.mapping = mapping
 
     async def _get(self, path: str) -> Any:
         return (await self._client.transport.call(Request("GET", path), self._patience)).json()

@@ -12,7 +12,7 @@ from kestrel.counting.types import BUILT_IN_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.loading import cleaning, jsontext, values
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, shown
+from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, measure_key, shown
 from kestrel.loading.timeformat import TimeFormat
 
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
@@ -103,18 +103,16 @@ class Mapping:
     def measured(self) -> set[str]:
         return {*self.summed, *self.viewed} - {*FIELDS}
 
-    @property
-    def also_kept(self) -> set[str]:
-        """The keys of the columns that stay in an event, although a field reads them or unmapped ones are dropped."""
-        keys = set(map(column_key, self.measured))
-        if not self.drop_unmapped:
-            keys &= self.read_keys
-        return set() if self.for_digest else keys - set(map(column_key, [*FIELDS, *self.columns, *self.constants]))
+    def also_kept(self, keys: Iterable[str]) -> set[str]:
+        """Those of these columns that stay in an event, although a field reads them or unmapped ones are dropped."""
+        measured = set() if self.for_digest else set(map(measure_key, self.measured))
+        kept = {key for key in (keys if self.drop_unmapped else self.read_keys) if measure_key(key) in measured}
+        return kept - set(map(column_key, [*FIELDS, *self.columns, *self.constants]))
 
-    def is_own_digest(self, keys: Iterable[str]) -> bool:
+    def is_own_digest(self, keys: Collection[str]) -> bool:
         """Whether `for_digest` changes nothing for a text table with these columns."""
         names = (*keys, *self.columns, *self.constants)
-        return not (self.also_kept or any(name.startswith("source_") for name in names))
+        return not (self.also_kept(keys) or any(name.startswith("source_") for name in names))
 
     def flags(self) -> dict[str, object]:
         """What each flag says, in a form that doesn't depend on how it was typed. Sources store digests of these."""
@@ -159,7 +157,7 @@ class Mapping:
         members = self._fields(by_key, rows, faults)
         kept_keys = set() if self.drop_unmapped else by_key.keys() - self.read_keys
         if rows.rest is None:
-            kept_keys |= self.also_kept
+            kept_keys |= self.also_kept(by_key)
         for name, column in plain.items():
             if column_key(name) in kept_keys:
                 kept = column if self.for_digest else values.as_kept(column)

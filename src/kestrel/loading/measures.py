@@ -5,21 +5,33 @@ id is used, so both are settled before it is sent.
 """
 
 from collections import defaultdict
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
+from kestrel.errors import NotFound
 from kestrel.loading import amounts
 from kestrel.loading.jsonrows import changed
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.members import Members
-from kestrel.loading.rows import Events, Mask, mask_of, shown
+from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
 
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
 _PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
+
+
+async def with_measured_fields(mapping: Mapping, transport: Transport, patience: float) -> Mapping:
+    try:
+        fields = (await transport.call(Request("GET", "/v1/measured-fields"), patience)).json()
+    except NotFound:  # Release 0.5.0 lacks the path.
+        return mapping
+    summed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}
+    return replace(mapping, summed=summed, viewed=tuple(fields["views"]))
 
 
 def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Events, dict[int, str]]:
@@ -31,7 +43,7 @@ def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Eve
     members = Members(events.json, arrays=False)
     changes = defaultdict[int, dict[str, str | None]](dict)
     for field in sorted(mapping.measured):
-        rows = members.rows[named := members.named(field)]
+        rows = members.rows[named := members.named(field, measure_key)]
         is_loose = np.zeros(len(events.lines), np.bool_)
         is_loose[rows] = ~members.are_named(named, field)
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():

@@ -5,6 +5,7 @@ the members that are only passed on are never parsed. `journal/mapping-json.md` 
 """
 
 from collections import defaultdict
+from collections.abc import Callable
 from decimal import Decimal
 
 import msgspec
@@ -83,10 +84,10 @@ class Members:
         self._keys, self._codes = list(map(column_key, self._names)), encoded.indices.to_numpy().astype(np.int64)
         self._is_taken = np.zeros(len(self.rows), np.bool_)
 
-    def named(self, key: str) -> Integers:
+    def named(self, key: str, simplified: Callable[[str], str] = column_key) -> Integers:
         """The members that `paths.name_for` would choose. If an object has several, the key is ambiguous there."""
-        wanted = column_key(key)
-        is_spelling = np.array([each == wanted for each in self._keys], np.bool_)
+        wanted = simplified(key)
+        is_spelling = np.array([simplified(each) == wanted for each in self._names], np.bool_)
         members = np.flatnonzero(is_spelling.take(self._codes))
         if np.count_nonzero(is_spelling) > 1:
             is_exact, rows = self.are_named(members, key), self.rows[members]
@@ -107,7 +108,7 @@ class Members:
 
     def rest(self, mapping: Mapping) -> pa.Array:
         """`Rows.rest`."""
-        also_kept = mapping.also_kept
+        also_kept = mapping.also_kept(self._keys)
         is_left = np.array([key in also_kept for key in self._keys], np.bool_)[self._codes]
         left = np.flatnonzero(is_left if mapping.drop_unmapped else is_left | ~self._is_taken).astype(np.int32)
         names, codes = [mapping.kept_name(name, ()) for name in self._names], self._codes[left]

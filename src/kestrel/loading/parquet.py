@@ -13,7 +13,7 @@ from kestrel.limits import MIB
 from kestrel.loading import values
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.paths import Ambiguous, in_column
-from kestrel.loading.rows import Rows, column_key, mask_of
+from kestrel.loading.rows import Rows, column_key, mask_of, measure_key
 
 ROWS_IN_BATCH = 16_384
 
@@ -37,7 +37,7 @@ class Parquet:
         for path, root in paths.items():
             self._check_path(path, root)
         if mapping.drop_unmapped and not mapping.make_ids:
-            wanted = mapping.read_keys | mapping.also_kept
+            wanted = mapping.read_keys | mapping.also_kept(keys)
             names = [name for name in names if column_key(name) in wanted or name in paths.values()]
         for batch in self._batches(names):
             lines = np.arange(batch.num_rows, dtype=np.int64) + self._rows_read + 1
@@ -75,10 +75,10 @@ class Parquet:
 
 def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict[int, str]:
     """Text in another encoding would reach its view as Base64."""
-    keys, reasons = set() if mapping.verbatim else set(map(column_key, mapping.measured)), dict[int, str]()
-    keys |= {key for field, own in mapping.sources.items() if column_key(field) in keys for key in own}
+    keys, reasons = set() if mapping.verbatim else set(map(measure_key, mapping.measured)), dict[int, str]()
+    keys |= {measure_key(key) for field, own in mapping.sources.items() if measure_key(field) in keys for key in own}
     for name, column in columns.items():
-        if column_key(name) in keys and pa.types.is_binary(column.type):
+        if measure_key(name) in keys and pa.types.is_binary(column.type):
             reason = f"{name} is not UTF-8 text, and a sum or view reads it; mend it, or pass --verbatim for Base64"
             is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
             reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)

@@ -25,13 +25,15 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
+from kestrel.client.errors import may_pass
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, KestrelError
 from kestrel.limits import EVENTS_IN_BODY, MIB
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
+from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.messages import Gate, is_binary, to_events
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
@@ -42,6 +44,7 @@ PILED_BYTES = 64 * MIB
 REFUSED_BYTES = 256 * MIB
 """And once the refused events take this much."""
 RETRY_LOOK_S = 0.05
+LEARN_EVERY_S = 1.0
 _OBJECT_BYTES = 200
 PAUSE_AFTER_S = 1.0
 """Pausing drops what was fetched ahead, so a short wait for the cluster is sat out instead."""
@@ -149,6 +152,8 @@ class Relay:
         self.gate = Gate(mapping)
         self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
         self._concurrency, self._warn = concurrency, warn
+        self._lacks_fields = not mapping.is_identity
+        """Flags must not drop a key that a sum or view reads, so messages wait until those are known."""
         self._piles: dict[Partition, deque[_Piece]] = {}
         """None is empty, and the one that has waited longest is first."""
         self._piled_bytes = 0
@@ -164,7 +169,8 @@ class Relay:
     @property
     def obstacle(self) -> str:
         """Why a request has had to be sent again."""
-        return self._obstacle if self._refused or any(parcel.obstacle for parcel in self._sending) else ""
+        is_held_up = self._lacks_fields or self._refused or any(parcel.obstacle for parcel in self._sending)
+        return self._obstacle if is_held_up else ""
 
     def _is_idle(self) -> bool:
         return not (self._piles or self._sending or self._refused)
@@ -173,7 +179,7 @@ class Relay:
         try:
             async with task_group() as tasks:
                 work = [self._keep_committing, *[self._keep_sending, self._keep_retrying] * self._concurrency]
-                helpers = [tasks.create_task(each()) for each in work]
+                helpers = [tasks.create_task(each()) for each in (self._keep_learning, *work)]
                 error = await self._read(stop)
                 await self._until(self._is_idle, LAST_SENDS_S)
                 for task in helpers:
@@ -184,6 +190,17 @@ class Relay:
             raise Invalid(f"{error}. Earlier messages are not committed either, so first run this again")
         if error:
             raise error
+
+    async def _keep_learning(self) -> None:
+        while not self._mapping.is_identity:
+            try:
+                self._mapping = await with_measured_fields(self._mapping, self._transport, LEARN_EVERY_S)
+                self._lacks_fields = False
+            except (KestrelError, OSError) as error:
+                if not may_pass(error):
+                    raise
+                self._obstacle = str(error)
+            await asyncio.sleep(LEARN_EVERY_S)
 
     async def _until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
         with suppress(TimeoutError):
@@ -205,7 +222,7 @@ class Relay:
             if not self.paused:
                 await self._until(self._has_room, PAUSE_AFTER_S)
             lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
-            self.paused = lacks_cluster or not self._has_room()
+            self.paused = lacks_cluster or (bool(held) and self._lacks_fields) or not self._has_room()
             stretches = await self._topic.poll(self.paused)
             error = _cut_at_binary(stretches) or self._topic.unreadable
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
@@ -218,7 +235,7 @@ class Relay:
                 await self._topic.learn_cluster(held[0][0].topic)
                 if self._topic.cluster is None:
                     continue
-            if held and not self.gate.reason:
+            if held and not (self.gate.reason or self._lacks_fields):
                 self._pile(*await asyncio.to_thread(self._convert, held))
                 held = []
                 await self._announce()

@@ -137,6 +137,11 @@ def column_key(name: str) -> str:
     return f"column_{key}" if key.isdecimal() else key
 
 
+def measure_key(name: str) -> str:
+    """The same for a field of a sum or view, which may be in camel case: `Win Price` is `winPrice`."""
+    return column_key(name).replace("_", "")
+
+
 def distinct_keys(names: Sequence[str]) -> list[str]:
     """A column without a name, or with an earlier one's, goes by its number."""
     keys: dict[str, None] = {}
