@@ -1,12 +1,15 @@
 """Runs any test of a real cluster with all partitions spread: `python -m pytest -p tests.spread tests/billing`.
 
-A few tests assume one log, such as those that count files or run `trust-disks`. `journal/stripes.md` lists them.
+Tests that count files give their events ids from `in_first_share`. Those that run `trust-disks` assume one log.
 """
 
 from itertools import count
 
+import pyarrow as pa
 import pytest
 
+from kestrel.counting.routing import share_indexes
+from kestrel.counting.text import Text
 from kestrel.names import partition_of
 from tests.cluster import Cluster, wait_until
 
@@ -36,3 +39,9 @@ def spread(cluster):
         assert cluster.post("/v1/spread", {"advertiser": advertiser, "over": LOGS}).status < 300
     wait_until(lambda: all(each["logs"] == LOGS for each in cluster.status()["partitions"]), "the stripes to open")
     cluster.wait_healthy()
+
+
+def in_first_share(name):
+    """An id that begins with the name. Such impressions lie in the same archives, on one log or on `LOGS`."""
+    ids = [f"{name}-{number}" for number in range(64)]
+    return ids[share_indexes(Text.from_arrow(pa.array(ids)), LOGS).tolist().index(0)]

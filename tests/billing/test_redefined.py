@@ -8,6 +8,7 @@ import pytest
 from kestrel.client import Access, Client
 from tests.cluster import event, wait_until
 from tests.serving.reading import MINUTE, save, this_minute
+from tests.spread import spread
 
 
 @pytest.fixture
@@ -45,8 +46,11 @@ def test_a_preview_prices_the_open_windows_that_the_epoch_would_count_again(clus
 
 
 @pytest.mark.parametrize("is_open", [False, True])
-def test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished(cluster, is_open):
+@pytest.mark.parametrize("is_spread", [False, True])
+def test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished(cluster, is_open, is_spread):
     cluster, at = cluster("--lateness", "10m" if is_open else "1s"), this_minute() - (0 if is_open else 30 * MINUTE)
+    if is_spread:
+        spread(cluster)
     noon_zone = f"Etc/GMT{time.gmtime().tm_hour - 12:+}"
     with Client(Access.from_dir(cluster.dir), timeout=120) as client:
 

@@ -20,6 +20,7 @@ from tests.backup.story import DAY, FLAGS, RULES
 from tests.cluster import Cluster, event, wait_until
 from tests.s3 import S3, Fault
 from tests.serving.reading import ok, save
+from tests.spread import in_first_share
 
 START = story.days_ago(10)
 END = START + 2 * DAY
@@ -132,7 +133,7 @@ def test_compaction_replaces_objects_and_leaves_all_others_alone(start_cluster, 
     foreign = s3.sizes()
     first = None
     for number in range(9):
-        save(cluster, [event(f"e{number}", "a0", time=START + number)])
+        save(cluster, [event(in_first_share(f"e{number}"), "a0", time=START + number)])
         first = first or offload(cluster)[0]
     wait_until(lambda: len(old_files(cluster)) < 9, "a merge")
     wait_until(lambda: key_of(first) not in s3.sizes(), "the merged objects to be deleted")
@@ -149,14 +150,14 @@ def test_compaction_replaces_objects_and_leaves_all_others_alone(start_cluster, 
 
 def test_a_copy_of_a_running_cluster_deletes_none_of_its_objects(start_cluster, s3: S3, tmp_path):
     cluster = start_cluster(*QUICK, "--archive", s3.url)
-    save(cluster, [event("e", "a0", time=START)])
+    save(cluster, [event(in_first_share("e"), "a0", time=START)])
     (file,) = offload(cluster)
     cluster.stop()
     shutil.copytree(cluster.dir, tmp_path / "copy")
     cluster.start()
     with Cluster(tmp_path / "copy", *QUICK) as copy:
         for number in range(9):
-            save(copy, [event(f"e{number}", "a0", time=START)])
+            save(copy, [event(in_first_share(f"e{number}"), "a0", time=START)])
         wait_until(lambda: file not in offload(copy), "the copy to merge the file")
         time.sleep(8)
         wait_until(lambda: all("a copy of this cluster" in problems(each) for each in (cluster, copy)), "both alarms")

@@ -90,7 +90,8 @@ def test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_rest
     tables, end = [Warehouse(tmp_path, step) for step in ("minute", "hour", "day")], start + 3 * DAY
     alone = start + 2 * DAY + HOUR - MINUTE
     twins = [event("twin", "a3", time=alone), event("TWIN", "a3", time=alone + MINUTE)]
-    save(cluster, story.history(start) + twins)
+    save(cluster, story.history(start) + twins[:1])
+    save(cluster, twins[1:])
     for table in tables:
         table.check(cluster, start, end)
     story.run(cluster, "backup", tmp_path / "backup")

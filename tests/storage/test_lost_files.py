@@ -6,6 +6,7 @@ import time
 
 from tests.cluster import Cluster, event, wait_until
 from tests.control.suggestions import shell, suggested
+from tests.spread import in_first_share
 
 DAY_MS = 86_400_000
 FLAGS = ("--partitions", "1", "--lateness", "1s", "--ahead", "1s", "--dedup-window", "1m")
@@ -44,17 +45,17 @@ def test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up(start_
     cluster.wait_healthy()
     now = int(time.time()) // 60 * 60_000
     kept, gone, other = now - 10 * DAY_MS, now - 50 * DAY_MS, now - 90 * DAY_MS
-    save(cluster, [event(f"k{n}", time=kept) for n in range(3)])
+    save(cluster, [event(in_first_share(f"k{n}"), time=kept) for n in range(3)])
     (kept_name,), (block,) = names(cluster, ".parquet"), names(cluster, ".block")
     assert cluster.cli("backup", str(backup)).returncode == 0
-    save(cluster, [event(f"g{n}", time=gone) for n in range(3)])
+    save(cluster, [event(in_first_share(f"g{n}"), time=gone) for n in range(3)])
     (gone_name,) = names(cluster, ".parquet") - {kept_name}
     assert "is not lost" in cluster.cli("cluster", "accept-loss", gone_name).stderr
 
     for name in kept_name, gone_name, block:
         delete_everywhere(cluster, name)
-    waiting = cluster.send([event("k0", time=kept), event("k3", time=kept)]).json()["receipt"]
-    doomed = cluster.send([event("g0", time=gone)]).json()["receipt"]
+    waiting = cluster.send([event(in_first_share(name), time=kept) for name in ("k0", "k3")]).json()["receipt"]
+    doomed = cluster.send([event(in_first_share("g0"), time=gone)]).json()["receipt"]
     save(cluster, [event("elsewhere", time=other)])
     assert cluster.send([event("live")]).status == 200
     assert not is_saved(cluster, waiting) and not is_saved(cluster, doomed)
