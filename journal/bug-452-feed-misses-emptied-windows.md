@@ -21,3 +21,8 @@ So the block was gone, and no span got a new version. Readers saw the counts dro
 ## Beside it
 
 In the same run, a test of the scrub counted one damaged copy twice. The scrub and a reader can check a copy at the same time, and each reported it. A copy is now reported once for each time of change.
+
+## On real nodes
+
+A model that wrote none of the code showed it with delayed links, in 5 runs of 7. With the fix, that case held in 11 runs of 12. The other had no verdict: its minutes stayed unreadable for 120 s,
+as in 3 of 13 runs before the fix. It may have overlooked a file that was merged meanwhile, and so never have given it up. That is not shown.

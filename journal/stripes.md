@@ -111,16 +111,7 @@ Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 
 | `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
 | `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |
 
-Under `tests/spread.py`, these tests fail because they assume one log:
-
-| Test | Its assumption |
-|---|---|
-| `test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up` | A step writes one archive. |
-| `test_compaction_replaces_objects_and_leaves_all_others_alone`, `test_a_copy_of_a_running_cluster_deletes_none_of_its_objects` | Nine small archives are enough for a merge. (By reading; they now lie in two shares.) |
-| `test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_restore`, `test_the_log_is_whole_and_in_order_across_archive_and_tail` | Different ids keep the order of their request. |
-
-A first poll of spend once listed a vanished campaign with 0.00 under `tests/spread.py`. That test has passed since the stripes' sums became [pieces](bug-393-new-view-of-many-campaigns.md).
-The old sum was a counter, which keeps a row that new rules have emptied, and a new leader loaded that row. This cause is inferred from the code.
+Six tests once failed under `tests/spread.py`. [Bug 567](bug-567-spend-listed-a-vanished-campaign.md) traces each.
 
 ## Seeds
 

@@ -46,8 +46,8 @@ def test_a_preview_prices_the_open_windows_that_the_epoch_would_count_again(clus
 
 
 @pytest.mark.parametrize("is_open", [False, True])
-@pytest.mark.parametrize("is_spread", [False, True])
-def test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished(cluster, is_open, is_spread):
+@pytest.mark.parametrize(("kind", "is_spread"), [("click", False), ("click", True), ("impression", True)])
+def test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished(cluster, is_open, kind, is_spread):
     cluster, at = cluster("--lateness", "10m" if is_open else "1s"), this_minute() - (0 if is_open else 30 * MINUTE)
     if is_spread:
         spread(cluster)
@@ -60,12 +60,14 @@ def test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished(cl
             amounts = {name: own["amount"] for each in answer["advertisers"] for name, own in each["campaigns"].items()}
             return answer["cursor"], amounts
 
-        client.set_rates("a1", {"currency": "USD", "cpc": "1", "tz": noon_zone})
-        save(cluster, clicks("k", 100, at, "spring"))
-        save(cluster, clicks("K", 30, at, "SPRING"))
+        client.set_rates("a1", {"currency": "USD", "cpc": "1", "cpm": "1000", "tz": noon_zone})
+        save(cluster, [each | {"type": kind} for each in clicks("k", 100, at, "spring")])
+        wait_until(poll)  # On a spread partition, this gives them their positions.
+        save(cluster, [each | {"type": kind} for each in clicks("K", 30, at, "SPRING")])
         cursor, table = wait_until(poll)
         assert table == {"spring": "100.00", "SPRING": "30.00"}
         order(client, "active", definition=3, **({} if is_open else {"replay_from": at}))
+        assert wait_until(poll)[1] == {"spring": "100.00"}
         cluster.kill(cluster.leader(0))
         assert wait_until(poll)[1] == {"spring": "100.00"}
         assert table | wait_until(lambda: poll(cursor))[1] == {"spring": "100.00", "SPRING": "0.00"}

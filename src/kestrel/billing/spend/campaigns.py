@@ -30,6 +30,8 @@ class Entries(NamedTuple):
     minute: Numbers
     impressions: Numbers
     clicks: Numbers
+    events: Numbers
+    """Valid or not. Each is counted under only one of its campaign's numbers."""
 
     @classmethod
     def joined(cls, parts: Iterable["Entries"]) -> "Entries":
@@ -40,7 +42,7 @@ class Entries(NamedTuple):
         return Entries(*(column[chosen] for column in self))
 
     def negated(self) -> "Entries":
-        return self._replace(impressions=-self.impressions, clicks=-self.clicks)
+        return self._replace(impressions=-self.impressions, clicks=-self.clicks, events=-self.events)
 
 
 class Campaigns:
@@ -84,14 +86,15 @@ class Campaigns:
 
     def entries(self, space: Space, keys: list[bytes], key: Numbers, minute: Numbers, measures: Numbers) -> Entries:
         """Of rows as a `Series` has them. The keys lack the space's prefix."""
-        own = Entries(self.numbers(keys).take(key), minute, *measures[:2].copy())
+        events = measures[: space.event_measures].sum(axis=0, dtype=np.int64)
+        own = Entries(self.numbers(keys).take(key), minute, measures[0].copy(), measures[1].copy(), events)
         if space == CAMPAIGNS:
             return own
         parts = []
         for first in (0, 2) if space.part == Part.SUMMED else (0,):
             prefix = _PAIR + bytes([self.pairs.setdefault((space, first), len(self.pairs))])
             numbers = self.numbers([*map(prefix.__add__, keys)])
-            parts.append(Entries(numbers.take(key), minute, *measures[first : first + 2]))
+            parts.append(Entries(numbers.take(key), minute, measures[first], measures[first + 1], events * (not first)))
         return Entries.joined(parts)
 
     def extend(self) -> None:

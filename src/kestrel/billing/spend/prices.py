@@ -92,6 +92,7 @@ class Lines(NamedTuple):
     key: Numbers
     impressions: Numbers
     clicks: Numbers
+    events: Numbers
 
 
 def add_lines(*lines: Lines) -> Lines:
@@ -166,9 +167,12 @@ class PriceList:
         when = owner.take(entries.campaign) << _SHIFT | entries.minute
         part = self._starts.searchsorted(when, "right") - 1
         today = when < self._ends.take(part)
-        return Lines((part << _SHIFT | entries.campaign)[today], entries.impressions[today], entries.clicks[today])
+        counts = entries.impressions[today], entries.clicks[today], entries.events[today]
+        return Lines((part << _SHIFT | entries.campaign)[today], *counts)
 
     def totals(self, lines: Lines, numbered: Campaigns) -> Totals:
+        is_listed = _sums(numbered.campaign.take(lines.key & (1 << _SHIFT) - 1), lines.events, len(numbered)) > 0
+        is_listed[self._priced] = True
         (lines, pairs), campaigns = _split_pairs(lines, numbered), len(numbered)
         part, campaign = lines.key >> _SHIFT, lines.key & (1 << _SHIFT) - 1
         own = pc.index_in(lines.key, self._own).fill_null(-1).to_numpy()
@@ -184,8 +188,6 @@ class PriceList:
         place = np.full(campaigns, len(sums))
         place[sums["campaign"].to_numpy()] = np.arange(len(sums))
         amount = pa.concat_arrays([*sums["amount_sum"].cast(AMOUNT).chunks, pa.array([0], AMOUNT)]).take(place)
-        is_listed = np.zeros(campaigns, np.bool_)
-        is_listed[campaign] = is_listed[self._priced] = True
         impressions, clicks = (_sums(campaign, each, campaigns) for each in (lines.impressions, lines.clicks))
         has_events = sum((each[0] for each in pairs.values()), lines.impressions + lines.clicks) > 0
         others = self._as_members(table.filter((currency >= 0) & has_events), campaigns)
