@@ -4,7 +4,7 @@ import asyncio
 from bisect import bisect_right
 from operator import attrgetter
 
-from kestrel.log.entry import Snapshot
+from kestrel.log.entry import COMMITS, Snapshot
 from kestrel.storage.wal.format import Head
 from tests.simulator.oracle import Broken
 
@@ -170,7 +170,10 @@ class Log:
 
     def remember(self, progress, keep):
         if self.wal.process.alive:
-            kept = {note.incarnation: note for note in self.remembered() if note.incarnation == keep}
+            notes = self.wal.disk.notes.get(self.partition, {})
+            kept = {
+                name: note for name, note in notes.items() if COMMITS in (name, progress.incarnation) or name == keep
+            }
             self.wal.disk.notes[self.partition] = kept | {progress.incarnation: progress}
 
     def remembered(self):

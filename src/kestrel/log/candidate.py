@@ -4,12 +4,13 @@ import math
 from enum import Enum
 from typing import TYPE_CHECKING, NamedTuple
 
+from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
 from kestrel.log.peer import Peer
 from kestrel.log.route import Loss, Route, Voter, Witness
 from kestrel.log.timing import Now
-from kestrel.log.vouching import covers, end_of, rests_on_copies, rests_on_crashed_runs
+from kestrel.log.vouching import covers, end_of, lacks_remembered_commits, rests_on_copies, rests_on_crashed_runs
 from kestrel.times import format_time
 
 if TYPE_CHECKING:
@@ -59,6 +60,7 @@ class Candidate:
         self._late: dict[str, Fenced] = {}
         """Replies that came while it was pulling."""
         self._witness = Witness()
+        self._asked_for_witness = False
         self._latest_clock = now.wall_ms
         self._enter(phase, now)
 
@@ -71,7 +73,8 @@ class Candidate:
             return f"its folders are copies of crashed or running ones: {self._at_stake()}"
         if self.phase is Phase.SPREAD and self.log.synced != self.log.last:
             return "its disk has yet to sync the log"
-        return self.phase.value + (f": {self._at_stake()}" if self.phase is Phase.FENCE else "")
+        is_alone = self.phase is Phase.PRE_VOTE and self.replica.witness is not None
+        return self.phase.value + (f": {self._at_stake()}" if is_alone or self.phase is Phase.FENCE else "")
 
     def obstacle(self, now: Now) -> Obstacle | None:
         stuck = now.monotonic - self._progress > timing.SILENCE or self._is_outdated() or self._awaits_originals()
@@ -116,6 +119,10 @@ class Candidate:
             self._replies[self.replica.node] = self.replica.fence()
 
     def poll(self, now: Now) -> None:
+        is_alone = self.phase is Phase.PRE_VOTE and now.monotonic - self._progress > 2 * timing.STALL
+        if is_alone and not self._asked_for_witness:  # For status, which says what `trust-disks` would give up.
+            self._asked_for_witness = True
+            self.replica.meta_requests.append(Probe())
         if self.phase is Phase.FENCE and self._may_seal(now):
             self._enter(Phase.PULL, now)
         if self.phase is Phase.PULL and now.monotonic - self._progress > timing.STALL:
@@ -154,20 +161,25 @@ class Candidate:
         ever_held = max(max(reply.last, reply.held) for reply in replies.values())
         end, unharmed = end_of(replies), [reply for reply in replies.values() if not reply.has_remnant]
         went_back = any((reply.acknowledged or 0) > end for reply in unharmed)
+        went_back |= len(unharmed) == len(replies) and lacks_remembered_commits(replies)
         all_short = replies.keys() >= set(route.nodes) and (went_back or ever_held < self._witness.least_end(route))
         return all_short or covers(route, replies)
 
     def _at_stake(self) -> str:
         """What trusting the disks that have answered could lose."""
-        longest, witness = self._longest()[1], self._witness
-        if not longest.last:
+        replica, witness, replies = self.replica, self.replica.witness or self._witness, self._replies.values()
+        if not (end := max([self.log.last, *(reply.last for reply in replies)])):
             return "the replicas that answer hold nothing, so all events are at stake"
-        # A replica of 0.4.0 doesn't say when its log ends. This one's own end is no later.
-        ends_at = format_time(max(longest.last_time, self.log.last_time))
+        last_time = max([self.log.last_time, *(reply.last_time for reply in replies)])
+        ends_at = format_time(min(last_time, replica.whole_until or last_time))
         stake = f"events that were saved after {ends_at} may be missing"
-        if longest.last >= witness.least_end(self.replica.route):
+        if replica.whole_until == 0:
+            stake = "any of its events may be missing"
+        if end >= witness.least_end(replica.route):
+            if max([replica.remembered_commit, *(reply.committed for reply in replies)]) > end:
+                return f"{stake}, but the metadata store knows of none. A machine remembers that the log went on"
             return f"{stake}, but the metadata store knows of none"
-        if longest.last >= witness.position:
+        if end >= witness.position:
             return f"{stake}, and the metadata store shows that the log went on"
         return f"{stake}, and the metadata store has witnessed records until {format_time(witness.time)}"
 
@@ -244,7 +256,8 @@ class Candidate:
         unknown_ms = self._latest_clock - max(self.log.last_time, witness.time)
         skip = min(LONGEST_SKIP, max(LEAST_SKIP, unknown_ms * POSITIONS_PER_S // 1000))
         reach, earlier = max(end, self.replica.checkpoint_reach), route.loss.accepted_term if route.loss else 0
-        return Loss(route.term + 1, end, reach, used + skip, ordered, earlier)
+        resumed = route.loss.accepted_resume if route.loss and self.replica.level >= levels.NEWEST else 0
+        return Loss(route.term + 1, end, reach, used + skip, ordered, earlier, resumed)
 
     def _voters(self, whole: bool) -> tuple[Voter, ...]:
         """This replica, then those that hold the whole log, then vacancies; each on a machine of its own."""

@@ -44,6 +44,10 @@ class Progress(Struct, frozen=True, gc=False):
     synced: int
 
 
+COMMITS = "commits"
+"""Takes the place of an incarnation in the `Progress` that says how far the machine has seen the log committed."""
+
+
 class Log(Protocol):
     """One replica's copy. Changes show at once, and become durable later, in the order they were made."""
 
@@ -109,7 +113,7 @@ class Log(Protocol):
     def remember(self, progress: Progress, keep: str) -> None:
         """Note this at once, in memory that outlives the process and doesn't go back with the disk.
 
-        Of the other runs' notes, only that of the incarnation `keep` has to stay.
+        Of the other runs' notes, only that of the incarnation `keep` has to stay. That of `COMMITS` always stays.
         """
 
     def remembered(self) -> tuple[Progress, ...]:

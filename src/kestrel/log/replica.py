@@ -9,9 +9,10 @@ A fence needs no disk: only the incarnation named in a voter is ever counted, an
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
-from kestrel.log.entry import Log, Progress
+from kestrel.log.entry import COMMITS, Log, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import Watch
 from kestrel.log.messages import (
@@ -32,6 +33,8 @@ from kestrel.log.peer import read_after
 from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
 from kestrel.log.timing import Now
+
+_BEYOND_ANY_LOG = 2**53
 
 
 @dataclass(slots=True)
@@ -72,6 +75,17 @@ class Replica:
         """Set by the host: this node is able to lead."""
         self.grace_s = 0.0
         """Set by the host: what it asks of its followers while it leads."""
+        self.level: int = levels.OLDEST
+        """Set by the host: the cluster's."""
+        self.whole_until: int | None = None
+        """Set by the host if events that were saved after this log time may depend on later records than this log has.
+
+        Stripes drop theirs on a record's word.
+        """
+        self.witness: Witness | None = None
+        """As the metadata store last gave it, unless a leader has been heard since."""
+        self.lost_commits = False
+        """A term began without records that this machine has seen committed, and no operator ordered that."""
         self.outbox: list[tuple[str, Message]] = []
         self.meta_requests: list[MetaRequest] = []
         end = log.held if log.damaged else log.last
@@ -90,6 +104,7 @@ class Replica:
         self._earlier_runs = {progress.incarnation: progress for progress in log.remembered()}
         self._noted = (0, 0)
         """The term and position of this run's last `Progress`."""
+        self._commits = self._earlier_runs.pop(COMMITS, Progress(COMMITS, 0, 0))
         self._adopt()
         if (acknowledged := self._acknowledged_earlier() or 0) > log.last:
             # The disk has gone back. It gets a mark, since the machine's memory won't outlast a reboot.
@@ -103,6 +118,16 @@ class Replica:
     def checkpoint_reach(self) -> int:
         snapshot = self.log.snapshot()
         return snapshot.reach if snapshot else 0
+
+    @property
+    def remembered_commit(self) -> int:
+        """How far a voter's machine has seen the log committed.
+
+        If that was in a later term, the metadata store has gone back, and no log of the route's term is whole.
+        """
+        if self._commits.term < self.route.term or not self._voting_run():
+            return 0
+        return self._commits.synced if self._commits.term == self.route.term else _BEYOND_ANY_LOG
 
     @property
     def should_fold(self) -> bool:
@@ -156,6 +181,10 @@ class Replica:
         """Take note of a route that the metadata store has held."""
         if self._ended or route.change <= self.route.change:
             return
+        if self._commits.term > self.route.term and route.term > self.route.term:
+            # That term's number may now be used again, for other records.
+            self._commits = Progress(COMMITS, self.route.term, self._commits.synced if self._voting_run() else 0)
+            self.log.remember(self._commits, keep=self._voting_run())
         old, candidate = self.route, self.candidate
         self.route, self.candidate = route, None
         if self.voting:
@@ -165,7 +194,7 @@ class Replica:
                 self.leader.route_changed(now)
             return
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
-        self._saved, self._leaders_grace_s = now.monotonic, None
+        self._saved, self._leaders_grace_s, self.witness = now.monotonic, None, None
         self._sources.clear()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
@@ -184,6 +213,7 @@ class Replica:
             # A replica was fenced by a takeover that never finished. Only a new term gets it back.
             self.candidate = Candidate(self, now, Phase.READ)
         if self.candidate and witness is not None:
+            self.witness = witness
             self.candidate.probed(witness, now)
 
     def receive(self, sender: str, message: Message, now: Now) -> None:
@@ -221,6 +251,7 @@ class Replica:
         elif not self._ended:
             self._acknowledge(now)
             self._campaign(now)
+        self._note_commit()
         if self.candidate and (obstacle := self.candidate.obstacle(now)):
             self.stuck = Stuck(now.monotonic, obstacle, self.candidate.waiting(), self.candidate.unanswered())
         elif now.monotonic - self.stuck.at > 2 * timing.STALL:
@@ -251,6 +282,7 @@ class Replica:
             *doubts,
             self._acknowledged_earlier(),
             log.last_time,
+            self.remembered_commit,
         )
 
     def fill_hole_from(self, node: str) -> None:
@@ -268,6 +300,14 @@ class Replica:
         if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
             self._noted = reached
             self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run())
+
+    def _note_commit(self) -> None:
+        noted = self._commits
+        is_newer = (self.log.term, self.commit) > (noted.term, noted.synced)
+        # A note of a later term is void once this run votes: the partition has gone on without that term.
+        if (is_newer or (noted.term > self.log.term and self.voting)) and self.log.synced and not self._ended:
+            self._commits = Progress(COMMITS, self.log.term, self.commit)
+            self.log.remember(self._commits, keep=self._voting_run())
 
     def _voting_run(self) -> str:
         """The incarnation that the route names on this node, if any."""
@@ -290,6 +330,8 @@ class Replica:
     def _adopt(self) -> None:
         """Make the log a prefix of the route's term."""
         log, route, loss = self.log, self.route, self.route.loss
+        if (loss.accepted_term if loss else 0) <= self._commits.term < route.term:
+            self.lost_commits |= self._commits.synced >= route.start
         if loss and log.last and log.term < loss.term:
             beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
             self.diverged = beyond or log.term + 1 < loss.term
@@ -312,7 +354,7 @@ class Replica:
             self.fence()
         elif not message.stalled:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
-            self._leaders_grace_s = message.grace_s
+            self._leaders_grace_s, self.witness = message.grace_s, None
             self._note_seen(message.seen_synced, now)
             self.watch.heed(message.clock_warning_ms, now, log.last_time)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:

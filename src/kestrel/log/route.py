@@ -1,6 +1,10 @@
 """Who holds a partition, and how far its log has come. These records live in the metadata store."""
 
+from typing import Annotated
+
 from msgspec import Struct, field
+
+from kestrel import levels
 
 COPIES = 3
 
@@ -28,11 +32,20 @@ class Loss(Struct, frozen=True):
     """An operator accepted a loss. Otherwise nothing seemed to be missing, and the skip is a precaution."""
     earlier_accepted: int = 0
     """The `accepted_term` of the loss before it."""
+    earlier_resume: Annotated[int, levels.NEW] = 0
+    """The `accepted_resume` of the loss before it. 0 below level 6."""
 
     @property
     def accepted_term(self) -> int:
         """The term that the latest accepted loss opened, or 0."""
         return self.term if self.ordered else self.earlier_accepted
+
+    @property
+    def accepted_resume(self) -> int:
+        """No position after this one was given up by an accepted loss."""
+        if self.ordered:
+            return self.resume
+        return (self.earlier_resume or self.resume) if self.earlier_accepted else 0
 
 
 class Route(Struct, frozen=True):

@@ -25,6 +25,8 @@ def covers(route: Route, replies: Replies) -> bool:
     whose records beyond a hole have yet to be joined up.
     One whose last write was cut off counts as sound only if the other does too, as after any power cut.
     """
+    if lacks_remembered_commits(replies):
+        return False
     end = end_of(replies)
     for pair in _pairs_without(_speaks_for, route, replies):
         answered = [replies[voter.node] for voter in pair if voter.node in replies]
@@ -35,6 +37,11 @@ def covers(route: Route, replies: Replies) -> bool:
         if len(answered) < 2 or (len(sound) < 2 and all(reply.torn for reply in sound)):
             return False
     return not rests_on_copies(route, replies)
+
+
+def lacks_remembered_commits(replies: Replies) -> bool:
+    """One machine's memory of a commit outweighs any number of disks that look sound."""
+    return max(reply.committed for reply in replies.values()) > end_of(replies)
 
 
 def rests_on_copies(route: Route, replies: Replies) -> bool:

@@ -34,7 +34,7 @@ async def open_log(config: NodeConfig, view: ClusterView, certificates: Certific
     told, since, needed_by = "", time.monotonic(), ""
     while True:
         try:
-            return Wal(config.dir / "log", lambda: None)
+            return Wal(config.dir / "log", lambda: None, cluster=view.cluster.id)
         except (UnreadableLog, OSError) as error:
             if told != str(error):
                 told, since = str(error), time.monotonic()

@@ -17,6 +17,10 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 UNABLE = "this node lacks a counting definition or custom rule that an epoch names; install it and restart the node"
+WENT_BACK = (
+    "its disks have gone back, and it has lost records that {node} saw committed. "
+    "Have ad servers send again what they have, and then restart {node}"
+)
 
 
 def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effort: Effort = IDLE) -> PartitionReport:
@@ -26,6 +30,8 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
         alarms.append(unable)
     if partition.defect:
         alarms.append(partition.defect)
+    if replica.lost_commits:
+        alarms.append(WENT_BACK.format(node=partition.node.name))
     if state.differences:
         alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
     report = PartitionReport(

@@ -12,9 +12,10 @@ import os
 import struct
 from pathlib import Path
 
-from xxhash import xxh3_64_digest
+from msgspec.structs import replace
+from xxhash import xxh3_64_digest, xxh3_64_hexdigest
 
-from kestrel.log.entry import Progress
+from kestrel.log.entry import COMMITS, Progress
 from kestrel.storage import disk
 
 log = logging.getLogger(__name__)
@@ -38,7 +39,9 @@ def path_for(directory: Path) -> Path:
 class Memory:
     """The notes of one log's folder. Holding their lock proves that the process which wrote them has ended."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, cluster: str = "") -> None:
+        self._commits = COMMITS + xxh3_64_hexdigest(cluster.encode())
+        """The name under which `COMMITS` is stored. Another cluster's folder may take this one's path."""
         self._slots: dict[int, dict[str, int]] = {}
         """The offset of each note, by partition and incarnation."""
         self._offsets = range(0)
@@ -53,23 +56,28 @@ class Memory:
 
     def read(self, partition: int) -> tuple[Progress, ...]:
         notes = (_unpack(self._map[at : at + _SLOT_BYTES]) for at in self._slots.get(partition, {}).values())
-        return tuple(note[1] for note in notes if note)
+        found = (note[1] for note in notes if note)
+        return tuple(
+            replace(each, incarnation=COMMITS) if each.incarnation == self._commits else each for each in found
+        )
 
     def write(self, partition: int, progress: Progress, keep: str) -> None:
         """Only a run's first note can fail, and that leaves it without one. So no note is ever out of date."""
-        if progress.incarnation not in self._slots.get(partition, ()):
-            self.forget(partition, keep)
+        name = self._commits if progress.incarnation == COMMITS else progress.incarnation
+        if name not in self._slots.get(partition, ()):
+            if name != self._commits:
+                self.forget(partition, keep, self._commits)
             if (free := self._allocate()) is None:
                 return
-            self._slots.setdefault(partition, {})[progress.incarnation] = free
-        at = self._slots[partition][progress.incarnation]
-        note = _NOTE.pack(partition, progress.incarnation.encode(), progress.term, progress.synced)
+            self._slots.setdefault(partition, {})[name] = free
+        at = self._slots[partition][name]
+        note = _NOTE.pack(partition, name.encode(), progress.term, progress.synced)
         self._map[at : at + _SLOT_BYTES] = note + xxh3_64_digest(note)
 
-    def forget(self, partition: int, keep: str = "") -> None:
+    def forget(self, partition: int, *keep: str) -> None:
         for incarnation, at in self._slots.pop(partition, {}).items():
-            if incarnation == keep:
-                self._slots[partition] = {incarnation: at}
+            if incarnation in keep:
+                self._slots.setdefault(partition, {})[incarnation] = at
             else:
                 self._map[at : at + _SLOT_BYTES] = bytes(_SLOT_BYTES)
 

@@ -28,7 +28,9 @@ BUSY_FILE_BYTES, BUSY_FILE_SECONDS = FILE_BYTES, 5.0
 class Wal:
     """The constructor blocks while it recovers. Everything else belongs to one event loop, which runs `on_synced`."""
 
-    def __init__(self, directory: str | Path, on_synced: Callable[[], None], file_bytes: int = FILE_BYTES) -> None:
+    def __init__(
+        self, directory: str | Path, on_synced: Callable[[], None], file_bytes: int = FILE_BYTES, cluster: str = ""
+    ) -> None:
         self.directory = Path(directory).absolute()
         self.syncs = 0
         self.on_synced = on_synced
@@ -57,7 +59,7 @@ class Wal:
         self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
         self._file_began = time.monotonic()
-        self._memory = Memory(self.directory)
+        self._memory = Memory(self.directory, cluster)
         self._logs = {
             partition: PartitionLog(partition, self.directory, self._tail, self._memory, head, slots, remnant)
             for partition, (head, slots, remnant) in recovered.logs.items()
