@@ -10,6 +10,8 @@ without a restart. Otherwise the file is made again. Making the gates wait for e
 
 **Cost.** One more call to each stripe in each step, and a repeated step if replicas change meanwhile. Neither was timed.
 
-**What remains.** By reading, the gates can still miss a `Cutover` that is written and not yet applied. They should await `Partition.apply_written`.
+**The gates** could also miss a `Cutover` that was written and not yet applied: a check of leadership needs no disk, and so overtakes the commit.
+They now await `Partition.apply_written`, which costs them one commit at most. `tests/storage/test_gates.py` and the drain's test in
+`tests/simulator/test_recovering_stripes.py` fail without that.
 
 **Tests.** Both cases of `tests/simulator/test_unpublished.py` fail without the fix. The finder's three scripts held in one run each.

@@ -73,5 +73,6 @@ def test_another_cluster_at_the_same_path_has_its_own_commits(notes, tmp_path):
 
 def test_a_lone_survivor_says_what_may_be_missing():
     alone = replica("b", "b2", Log(ENTRIES))
+    alone.log.last_time = 5000
     talk({"b": alone}, 8)
-    assert "events that were saved after 1970" in alone.waiting()
+    assert "events that were saved after 1970-01-01T00:00:05.000Z may be missing" in alone.waiting()

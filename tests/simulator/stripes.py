@@ -60,7 +60,7 @@ def place(world):
 def is_settled(world, home, timeline):
     spread, layout = timeline.spread, layouts.read(world.documents, home)
     is_published = layout.sets == (tuple(each.number for each in spread.stripes), ()) and not spread.retiring
-    lost_until = loss.resume if (loss := world.routes[home].loss) and loss.accepted_term else 0
+    lost_until = loss.accepted_resume if (loss := world.routes[home].loss) else 0
     is_sound = spread.current.is_whole and not any(each.broken or each.planned < lost_until for each in spread.stripes)
     return is_published and is_sound and len(spread.stripes) == layouts.wish(world.documents, home).stripes
 

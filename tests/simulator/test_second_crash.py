@@ -151,6 +151,7 @@ PLANTED = [
 
 @pytest.mark.parametrize("bug", PLANTED, ids=lambda bug: bug.__name__)
 def test_a_planted_bug_in_the_proof_loses_a_saved_event(bug):
-    with bug(), pytest.raises(Broken, match="P1"):
+    """The note of commits is left out. It is a second defence, and would hide a flaw in the first."""
+    with bug(), patch.object(Replica, "_note_commit", lambda self: None), pytest.raises(Broken, match="P1"):
         for seed in range(100):
             simulate(seed, second_crash.story)

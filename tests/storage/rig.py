@@ -114,7 +114,7 @@ class Rig:
         if self.deposed:
             raise NotLeader("deposed")
 
-    confirm_leadership = confirm
+    confirm_leadership = apply_written = confirm
 
     async def propose(self, record):
         applied = self.timeline.apply(Entry(self.timeline.position + 1, 1, 0, False, encode_record(record)))

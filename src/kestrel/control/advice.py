@@ -239,7 +239,7 @@ def _remedy(
 
 
 def about_copies(partition: int, short: Shortfall, replica_is_down: bool = False) -> Iterator[Problem]:
-    subject = f"partition {partition}"
+    subject = name_of(partition)
     if short.lost:
         yield Problem(
             "critical",

@@ -122,8 +122,7 @@ async def _held_by(node: "Host", names: Collection[str]) -> Counter[str]:
 async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
     partition = node.leading(request.partition)
     await partition.confirm_leadership()
-    written = partition.log.last  # A record that publishes files may be on its way.
-    await partition.until(lambda: partition.state.position >= written)
+    await partition.apply_written()  # A record that publishes files may be on its way.
     if (replicator := node.files.replicators.get(request.partition)) is None:
         raise NotLeader(f"{node.config.name} has only just begun to lead partition {request.partition}")
     held = Counter(dict.fromkeys(filter(replicator.may_place_on, request.names), 0))

@@ -189,8 +189,7 @@ class FileReplicator:
         """
         asked_at = time.monotonic() - (within_s or 0)
         await self._partition.confirm_leadership()
-        written = self._partition.log.last  # A record that publishes files may be on its way.
-        await self._partition.until(lambda: self._partition.state.position >= written)
+        await self._partition.apply_written()  # A record that publishes files may be on its way.
         if self._look is None or self._look[1].done() or within_s is None or self._look[0] < asked_at:
             self._look = time.monotonic(), asyncio.create_task(self._look_everywhere())
         changed = await asyncio.shield(self._look[1])

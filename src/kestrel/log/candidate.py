@@ -170,11 +170,9 @@ class Candidate:
         replica, witness, replies = self.replica, self.replica.witness or self._witness, self._replies.values()
         if not (end := max([self.log.last, *(reply.last for reply in replies)])):
             return "the replicas that answer hold nothing, so all events are at stake"
-        last_time = max([self.log.last_time, *(reply.last_time for reply in replies)])
-        ends_at = format_time(min(last_time, replica.whole_until or last_time))
-        stake = f"events that were saved after {ends_at} may be missing"
-        if replica.whole_until == 0:
-            stake = "any of its events may be missing"
+        time = max([replica.vouched_time, *(reply.last_time for reply in replies)])  # A reply of 0.4.0 has none.
+        events = f"events that were saved after {format_time(time)}" if time else "any of its events"
+        stake = f"{events} may be missing"
         if end >= witness.least_end(replica.route):
             if max([replica.remembered_commit, *(reply.committed for reply in replies)]) > end:
                 return f"{stake}, but the metadata store knows of none. A machine remembers that the log went on"

@@ -102,7 +102,7 @@ class Fenced(_Message, frozen=True):
     acknowledged: Annotated[int | None, levels.SINCE_5] = None
     """Its machine remembers that the voter's run has ended, and acknowledged no more than this in the route's term."""
     last_time: Annotated[int, levels.SINCE_5] = 0
-    """The log time at `last`, for status."""
+    """Its `Replica.vouched_time`, for status."""
     committed: Annotated[int, levels.NEW] = 0
     """Its machine remembers that the log was committed this far. Sent at any level, since 0.5.0 ignores it."""
 

@@ -78,9 +78,9 @@ class Replica:
         self.level: int = levels.OLDEST
         """Set by the host: the cluster's."""
         self.whole_until: int | None = None
-        """Set by the host if events that were saved after this log time may depend on later records than this log has.
+        """Set by the host of a log with stripes: the events saved by this log time are in files that it has published.
 
-        Stripes drop theirs on a record's word.
+        Stripes may have dropped later ones, on the word of records that this copy lacks.
         """
         self.witness: Witness | None = None
         """As the metadata store last gave it, unless a leader has been heard since."""
@@ -118,6 +118,11 @@ class Replica:
     def checkpoint_reach(self) -> int:
         snapshot = self.log.snapshot()
         return snapshot.reach if snapshot else 0
+
+    @property
+    def vouched_time(self) -> int:
+        """If the log went on from this copy, no event that was saved by this log time would be lost."""
+        return self.log.last_time if self.whole_until is None else min(self.log.last_time, self.whole_until)
 
     @property
     def remembered_commit(self) -> int:
@@ -181,7 +186,7 @@ class Replica:
         """Take note of a route that the metadata store has held."""
         if self._ended or route.change <= self.route.change:
             return
-        if self._commits.term > self.route.term and route.term > self.route.term:
+        if min(self._commits.term, route.term) > max(self.route.term, self.log.term):
             # That term's number may now be used again, for other records.
             self._commits = Progress(COMMITS, self.route.term, self._commits.synced if self._voting_run() else 0)
             self.log.remember(self._commits, keep=self._voting_run())
@@ -281,7 +286,7 @@ class Replica:
             ended,
             *doubts,
             self._acknowledged_earlier(),
-            log.last_time,
+            self.vouched_time,
             self.remembered_commit,
         )
 
@@ -331,7 +336,8 @@ class Replica:
         """Make the log a prefix of the route's term."""
         log, route, loss = self.log, self.route, self.route.loss
         if (loss.accepted_term if loss else 0) <= self._commits.term < route.term:
-            self.lost_commits |= self._commits.synced >= route.start
+            kept = loss.end if loss and loss.term > self._commits.term else route.start - 1
+            self.lost_commits |= 0 < kept < self._commits.synced  # A rebuilt route may not know where it starts.
         if loss and log.last and log.term < loss.term:
             beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
             self.diverged = beyond or log.term + 1 < loss.term

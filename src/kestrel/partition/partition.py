@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from kestrel import limits, metrics
-from kestrel.cluster import changes
+from kestrel.cluster import changes, layouts
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
@@ -81,11 +81,14 @@ class Partition:
         self.log = node.wal.log(self.number)
         self.replica = self._join(route)
         if self.replica.diverged:
+            lost_commits = self.replica.lost_commits
             logger.warning("partition %d: dropping a log that a later term has left behind", self.number)
             node.wal.drop(self.number)
             self.log = node.wal.log(self.number)
             self.replica = self._join(route)
+            self.replica.lost_commits = lost_commits
         self.state = self._read_checkpoint()
+        self._brief(self.replica)
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []
@@ -154,7 +157,7 @@ class Partition:
     def lost_until(self) -> int:
         """Whatever has an earlier position comes from before the last accepted loss. 0 if there was none."""
         loss = self.replica.route.loss
-        return loss.resume if loss and loss.accepted_term else 0
+        return loss.accepted_resume if loss else 0
 
     @property
     def has_unheard_survivors(self) -> bool:
@@ -338,6 +341,7 @@ class Partition:
         replica = self.replica
         if replica.diverged:
             raise Damaged("this replica has applied records that `trust-disks` has left behind")
+        self._brief(replica)
         replica.poll(now)
         self.seen_synced = self.log.synced
         if self._early and (now.monotonic > self._early[0].arrived + EARLY_S or not self._is_about_to_open()):
@@ -391,6 +395,13 @@ class Partition:
         if is_stripe(self.number):
             replica.watch = HomeClock(node.now())
         return replica
+
+    def _brief(self, replica: Replica) -> None:
+        """The timeline may trail the log, so the log may have stripes that only the published layout shows."""
+        timeline = self.timeline
+        replica.level = timeline.level
+        if timeline.spread.serials or layouts.concern(self.node.view.documents, self.number):
+            replica.whole_until = timeline.archived_time
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:
