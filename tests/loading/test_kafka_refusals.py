@@ -1,9 +1,11 @@
 """Events that the cluster refuses hold up no other advertiser's, and their offsets are not committed."""
 
 import asyncio
+import gc
 import random
 
 import pytest
+from confluent_kafka import Message
 
 from kestrel.client.resting import advertiser_of
 from kestrel.loading import relay
@@ -62,6 +64,7 @@ def test_each_held_event_ends_once_and_a_dead_advertiser_keeps_no_other_waiting(
 
     for now, each in enumerate(events):
         if refused.join([each], lambda _, each=each: each):
+            assert all(other in ended for other in events[:now] if advertiser_of(other) == advertiser_of(each))
             refused.add([(each, each)], now)
         turn(now, lambda held: b"dead" in held.event or rng.random() < 0.3)
     for now in range(300, 400):
@@ -70,6 +73,29 @@ def test_each_held_event_ends_once_and_a_dead_advertiser_keeps_no_other_waiting(
     for now in range(400, 500):
         turn(now, lambda _: False)
     assert (sorted(ended), bool(refused), refused.memory) == (sorted(events), False, 0)
+
+
+def test_no_event_passes_one_that_is_on_its_way_and_a_busy_advertiser_leaves_its_line():
+    refused, (first, second, third) = Refused(), [b'{"advertiser":"a","id":%d}' % n for n in range(3)]
+    refused.add([(first, None)], 0)
+    taken = refused.take(0)
+    assert not (refused.ending([second]) or refused.join([second], str))
+    refused.settle(taken, [], 0, 0)
+    taken = refused.take(0)
+    assert refused.ending([third]) and not refused.ending([b'{"advertiser":"b"}'])
+    assert not refused.join([third], str)
+    refused.settle(taken, [0], 0, 0)
+    assert [held.event for held in refused.take(99)] == [second]
+
+
+async def test_held_events_keep_no_message_in_memory(brokers, tmp_path):  # noqa: F811
+    await asyncio.to_thread(brokers.produce, [[event("held", "down"), event("other", "up")]], partition=0)
+    async with relaying(brokers, tmp_path, "refused") as run:
+        await until(lambda: run.gateway.seen["held"] > 1)
+        found = [run.relay._refused]
+        for each in found:
+            assert not isinstance(each, Message)
+            found += [part for part in gc.get_referents(each) if not callable(part)]
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,8 @@ from kestrel.limits import EVENTS_IN_BODY
 from kestrel.loading.loader import BODY_BYTES
 
 T = TypeVar("T")
-_OBJECT_BYTES = 300
+_OBJECT_BYTES = 500
+"""With its origin, which must be small."""
 
 
 @dataclass(slots=True)
@@ -22,8 +23,7 @@ class Held(Generic[T]):
 
     @property
     def memory(self) -> int:
-        """Its origin holds the message, too."""
-        return 2 * len(self.event) + _OBJECT_BYTES
+        return len(self.event) + _OBJECT_BYTES
 
 
 @dataclass(slots=True)
@@ -36,6 +36,7 @@ class _Line(Generic[T]):
     is_flowing: bool = False
     """Its last try left nothing over."""
     in_flight: int = 0
+    answers: int = 0
 
 
 class Refused(Generic[T]):
@@ -57,18 +58,24 @@ class Refused(Generic[T]):
             self._append(held)
 
     def join(self, events: list[bytes], origin_of: Callable[[int], T]) -> list[int]:
-        """Takes the events whose advertisers already wait here. Returns the indexes of the others.
-
-        A line whose last events are on their way takes no more, or a busy advertiser would never leave it.
-        """
+        """Takes the events whose advertisers already wait here. Returns the indexes of the others."""
         others = []
         for index, event in enumerate(events):
-            line = self._lines.get(advertiser := advertiser_of(event))
-            if line and (line.waiting or not line.is_flowing):
+            if (advertiser := advertiser_of(event)) in self._lines:
                 self._append(Held(event, advertiser, origin_of(index)))
             else:
                 others.append(index)
         return others
+
+    def ending(self, events: list[bytes]) -> Callable[[], bool] | None:
+        """If the lines of some of these events are about to end, a test of whether their requests have been answered.
+
+        Wait for that before `join`, or a busy advertiser would never leave its line.
+        """
+        lines = {name: line for name, line in self._lines.items() if line.is_flowing and not line.waiting}
+        own = [lines[name] for name in lines.keys() & map(advertiser_of, events)] if lines else []
+        before = [(line, line.answers) for line in own]
+        return (lambda: all(line.answers > answers for line, answers in before)) if own else None
 
     def _append(self, held: Held[T]) -> None:
         self._lines[held.advertiser].waiting.append(held)
@@ -98,6 +105,7 @@ class Refused(Generic[T]):
         for advertiser in advanced | refused:
             line = self._lines[advertiser]
             line.in_flight, line.is_stuck, line.is_flowing = 0, advertiser not in advanced, advertiser not in refused
+            line.answers += 1
             if not line.is_stuck:
                 line.backoff.reset()
             if advertiser in refused:

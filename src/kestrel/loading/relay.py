@@ -44,6 +44,8 @@ PILED_BYTES = 64 * MIB
 REFUSED_BYTES = 256 * MIB
 """And once the refused events take this much."""
 RETRY_LOOK_S = 0.05
+LINE_END_S = 1.0
+"""The longest that a request waits for an advertiser's last refused events, rather than add to them."""
 LEARN_EVERY_S = 1.0
 _OBJECT_BYTES = 200
 PAUSE_AFTER_S = 1.0
@@ -75,7 +77,9 @@ class _Span:
 
 class _Origin(NamedTuple):
     span: _Span
-    message: Message
+    offset: int
+    message: Message | None = None
+    """None for an event that is held, since its message may be a thousand times as large."""
 
 
 @dataclass
@@ -95,14 +99,15 @@ class _Piece:
 def _origin(pieces: list[_Piece], edges: list[int], index: int) -> _Origin:
     """Of an event in the request that these pieces make."""
     piece = pieces[at := bisect_right(edges, index) - 1]
-    return _Origin(piece.span, piece.stretch.messages[piece.sources[index - edges[at]]])
+    message = piece.stretch.messages[piece.sources[index - edges[at]]]
+    return _Origin(piece.span, message.offset() or 0, message)
 
 
 def _hold_back(pieces: list[_Piece], edges: list[int], index: int) -> _Origin:
     """The same for an event that must wait, which keeps its offset from being committed."""
     origin = _origin(pieces, edges, index)
     origin.span.refused += 1
-    return origin
+    return origin._replace(message=None)
 
 
 def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
@@ -300,11 +305,12 @@ class Relay:
             edges = [0, *accumulate(len(piece.sources) for piece in pieces)]
             hold_back = partial(_hold_back, pieces, edges)
             parcel = Parcel(b"".join(piece.ndjson for piece in pieces), edges[-1])
+            self._sending[parcel] = {piece.span.partition for piece in pieces}
             if self._refused:
-                events = parcel.unsent()
+                if have_answers := self._refused.ending(events := parcel.unsent()):
+                    await self._until(have_answers, LINE_END_S)
                 others = self._refused.join(events, hold_back)
                 parcel.body, parcel.indexes = b"\n".join([events[index] for index in others]), others
-            self._sending[parcel] = {piece.span.partition for piece in pieces}
             await self._announce()
             await self._get_answer(parcel, partial(_origin, pieces, edges), hurried=True)
             left = zip(parcel.unsent(), map(hold_back, parcel.indexes), strict=True)
@@ -340,8 +346,12 @@ class Relay:
                 if not parcel.answered:
                     await self._transport.pause(parcel.obstacle, backoff, parcel.retry_after)
         for rejection in parcel.delivery.rejected:
-            span, message = origin_of(rejection.index or 0)
-            self._reject(span.partition, message, rejection.reason)
+            span, offset, message = origin_of(rejection.index or 0)
+            if message is None:
+                content = rejection.event.decode(errors="backslashreplace")
+                self._add_reject(span.partition, Reject(offset, rejection.reason, content))
+            else:
+                self._reject(span.partition, message, rejection.reason)
         self.totals.saved += parcel.delivery.saved
         self.totals.pending += parcel.delivery.pending
 
@@ -363,7 +373,10 @@ class Relay:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
         is_repeat, self._last_rejected = message is self._last_rejected, message
         content = "" if is_repeat else (message.value() or b"").decode(errors="backslashreplace")
-        self._rejects.add(str(partition), [Reject(message.offset() or 0, reason, content)])
+        self._add_reject(partition, Reject(message.offset() or 0, reason, content))
+
+    def _add_reject(self, partition: Partition, reject: Reject) -> None:
+        self._rejects.add(str(partition), [reject])
         self.totals.rejected += 1
 
     async def _keep_committing(self) -> None:
