@@ -1,4 +1,5 @@
 import asyncio
+import os
 import pickle
 import random
 import shutil
@@ -162,6 +163,25 @@ async def test_damage_that_two_checks_find_at_once_counts_once(rig):
     flip(rig.path("b", ref), 0)
     holdings = rig.nodes["b"].files.holdings
     assert not all(await asyncio.gather(holdings.check(ref), holdings.check(ref)))
+    assert holdings.damaged == 1
+
+
+async def test_damage_that_is_written_during_a_check_counts_once(rig, monkeypatch):
+    ref = await rig.publish(rig.write(), rig.write())
+    await told(rig, "abc", ref)
+    holdings, path = rig.nodes["b"].files.holdings, rig.path("b", ref)
+    intact = holdings._copies.intact
+
+    async def damaged_meanwhile(*arguments):
+        monkeypatch.setattr(holdings._copies, "intact", intact)
+        later = path.stat().st_mtime + 1
+        flip(path, 0)
+        os.utime(path, (later, later))
+        return await intact(*arguments)
+
+    monkeypatch.setattr(holdings._copies, "intact", damaged_meanwhile)
+    await holdings.check(ref)
+    await until(lambda: rig.copies(ref) == "abc")
     assert holdings.damaged == 1
 
 

@@ -148,14 +148,17 @@ class Holdings:
 
     async def set_aside(self, name: str, stamp: int | None) -> None:
         if stamp is not None:
-            self._report(name, stamp)
+            latest = await self._copies.run(self._copies.stamp, name)
+            self._report(name, {stamp, latest or stamp})
             await self._copies.run(self._copies.set_aside, name, stamp)
         self.lacks(name)
 
-    def _report(self, name: str, stamp: int) -> None:
-        """Once, though several checks may be reading the copy at the same time."""
-        if (name, stamp) not in self._reported:
-            self._reported.append((name, stamp))
+    def _report(self, name: str, stamps: set[int]) -> None:
+        """Once, though several checks may read the copy. The stamps are from before and after this check."""
+        versions = {(name, stamp) for stamp in stamps}
+        is_new = versions.isdisjoint(self._reported)
+        self._reported.extend(versions.difference(self._reported))
+        if is_new:
             log.error("the copy of %s is damaged, and will be replaced from another node", name)
             self.damaged += 1
             self._alarm.set()
