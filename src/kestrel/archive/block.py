@@ -278,6 +278,14 @@ def read_batches(
             yield rows
 
 
+def page_ends(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, bytes]) -> list[bytes]:
+    """The keys of that range at which the pages that `read_batches` would read end. It reads none of them."""
+    if not (steps := _header(path).get("counts")):
+        return []
+    last_keys = _section(path, steps[_cut(path, ref, "counts", edges)[2]]).last_keys
+    return last_keys[bisect_left(last_keys, keys[0]) : bisect_left(last_keys, keys[1])]
+
+
 def read_space(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, bytes], space: Space) -> Iterator[Series]:
     """`read_batches` in any space. The keys that it takes and gives lack the space's prefix."""
     for batch in read_batches(path, ref, edges, in_space(space, keys)):

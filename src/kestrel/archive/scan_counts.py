@@ -3,19 +3,20 @@
 A block never changes and its name is never reused, so what it adds up to is remembered under that name.
 """
 
+import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import compress, count, pairwise
 from pathlib import Path
 
 import numpy as np
 
 from kestrel import limits
-from kestrel.archive.block import read_batches
-from kestrel.archive.series import Integers, key_range, run_starts, sort_order
-from kestrel.counting.cells import Cells
+from kestrel.archive.block import page_ends, read_batches
+from kestrel.archive.series import SEPARATOR, Integers, key_range, run_starts, sort_order
+from kestrel.counting.cells import NAME_END, Cells
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.storage.store import FileStore
@@ -27,6 +28,14 @@ _KEY_BYTES = 150
 _SLACK_ROWS = 500_000
 _KEPT_ROWS = 100_000
 _NO_MINUTES = np.empty(0, np.int64)
+
+Names = tuple[bytes, bytes]
+"""A half-open range of campaigns, or of a view's keys."""
+ALL_NAMES: Names = b"", SEPARATOR
+
+
+class TooManyKeys(Exception):
+    pass
 
 
 @dataclass(slots=True)
@@ -157,6 +166,13 @@ class _Part:
         return self.block.name, self.edges.tobytes() + self.overflowed.tobytes()
 
 
+def _among(cells: Cells, names: Names) -> Cells:
+    keys = cells.keys()
+    is_wanted = [names[0] <= key < names[1] for key in keys]
+    counts = np.frombuffer(cells.counts, cells.code).reshape(-1, 4)[is_wanted]
+    return Cells(NAME_END.join([*compress(keys, is_wanted), b""]), counts.tobytes(), cells.code)
+
+
 class Scan:
     """The windows [edges[i], edges[i + 1]): their exact counts, and the provisional ones in `live`, by minute."""
 
@@ -172,6 +188,7 @@ class Scan:
         known: Known,
         space: Space = CAMPAIGNS,
         overflowed: Integers = _NO_MINUTES,
+        names: Names = ALL_NAMES,
     ) -> None:
         self._keys, self._known, self._windows = key_range(*subject, space), known, len(edges) - 1
         self.on_read: Callable[[int], object] = lambda rows: None
@@ -186,6 +203,9 @@ class Scan:
                 own = overflowed[slice(*overflowed.searchsorted((low, high)))]
                 self._parts.append(_Part(block, path, bounds[first : last + 1].clip(low, high), first, own))
         self.prefix, _ = key_range(subject[0], None, space)
+        if names != ALL_NAMES:
+            self._keys = self.prefix + names[0], self.prefix + names[1]
+            live = {minute: some for minute, cells in live.items() if (some := _among(cells, names)).counts}
         self._live = []
         known.live = {minute: each for minute, each in known.live.items() if minute >= exact_until}
         for minute, cells in live.items():
@@ -198,8 +218,18 @@ class Scan:
         """Those of the campaigns met so far, by number."""
         return list(self._known.numbers)
 
+    @property
+    def key_count(self) -> int:
+        return len(self._known.numbers)
+
     def number(self, keys: list[bytes]) -> Integers:
         return self._known.number(keys)
+
+    def ranges(self, pages: int) -> list[Names]:
+        """They cover all names. Each has about so many pages, and a part of two more in each block."""
+        ends = sorted(key for part in self._parts for key in page_ends(part.path, part.block, part.edges, self._keys))
+        cuts = sorted({key[len(self.prefix) :] + b"\0" for key in ends[pages - 1 :: pages]})
+        return [*pairwise([ALL_NAMES[0], *cuts, ALL_NAMES[1]])]
 
     def rows(self) -> Iterator[Rows]:
         for part in self._parts:
@@ -207,12 +237,12 @@ class Scan:
                 yield rows.moved(part.first)
         yield from self._live
 
-    def totals(self) -> tuple[Integers, Integers]:
+    def totals(self, most_keys: float = math.inf) -> tuple[Integers, Integers]:
         """The events of each campaign, by number, and the four counts of each window."""
         windows, events = np.zeros((4, self._windows), np.int64), np.zeros(len(self._known.numbers), np.int64)
         room = REMEMBERED_BYTES // 2
         for part in self._parts:
-            totals = self._known.totals.pop(part.key, None) or self._add_up(part)
+            totals = self._known.totals.pop(part.key, None) or self._add_up(part, most_keys)
             if unmet := len(self._known.numbers) - len(events):
                 events = np.pad(events, (0, unmet))
             np.add.at(events, totals.campaign, totals.events)
@@ -257,10 +287,13 @@ class Scan:
             if len(batch):
                 yield Rows(batch.minute, self._known.number(batch.keys).take(batch.key), batch.values)
 
-    def _add_up(self, part: _Part) -> Totals:
+    def _add_up(self, part: _Part, most_keys: float) -> Totals:
         campaigns: list[Integers] = [np.zeros(0, np.int32)]
         events, windows = [np.zeros(0, np.int64)], np.zeros((4, len(part.edges) - 1), np.int64)
         for rows in self._read(part):
+            if self.key_count > most_keys:
+                self._known.totals, self._known.live = OrderedDict(), {}  # Then its keys are not remembered either.
+                raise TooManyKeys
             starts = run_starts(rows.campaign)
             campaigns.append(rows.campaign.take(starts))
             events.append(np.add.reduceat(rows.counts[self._events].sum(axis=0), starts))

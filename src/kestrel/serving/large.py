@@ -2,8 +2,9 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import chain, repeat
 from pickle import PickleBuffer
 from typing import NamedTuple
@@ -14,10 +15,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.archive.block import spaces_in
+from kestrel.archive.block import VIEW_PAGE_KEYS, spaces_in
 from kestrel.archive.overflow import overflowed_minutes
 from kestrel.archive.query import Bucket, read_counts, too_many
-from kestrel.archive.scan_counts import Rows, Scan, add_up, remembering
+from kestrel.archive.scan_counts import ALL_NAMES, Known, Names, Rows, Scan, TooManyKeys, add_up, remembering
 from kestrel.archive.series import Integers
 from kestrel.counting.cells import Cells
 from kestrel.counting.figures import tallies_of
@@ -30,7 +31,7 @@ from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Tally, with_other
 from kestrel.serving.rendered import Tag
 from kestrel.serving.table import Table
 from kestrel.serving.views import campaign_test, fields_at
-from kestrel.serving.windows import Query, amended, exact_edges, labels_of, outline, visible_blocks
+from kestrel.serving.windows import Query, Top, amended, exact_edges, labels_of, outline, visible_blocks
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -38,6 +39,8 @@ from kestrel.timeline.timeline import Timeline
 PIECE_BYTES = 512 * limits.KIB
 _ROWS_IN_BATCH = 100
 """Reading from a block at all takes about as long as writing this many counts."""
+KEYS_AT_ONCE = 400_000
+"""A view with more keys than this in the range is ranked a part at a time."""
 
 
 class Capture(Struct, frozen=True):
@@ -108,19 +111,17 @@ def _scan(store: FileStore, captured: Capture) -> _Scanned:
         overflowed = overflowed_minutes(*history, query.advertiser, query.view, query.edges[0], exact[-1])
 
     with ExitStack() as stack:
-        scans, totals = _open(stack, store, captured, query.view, overflowed), dict[Space, Integers]()
         if query.top is None and not (query.view and query.campaign is not None):
+            scans, totals = _open(stack, store, captured, query.view, overflowed), dict[Space, Integers]()
             rows = {space: _added(scan.rows()) for space, scan in scans.items()}
         else:
-            sums = {space: scan.totals() for space, scan in scans.items()}
-            chosen, ranked = _choose(query, fields, scans, {space: events for space, (events, _) in sums.items()})
+            scans, (chosen, ranked, totals) = _rank(stack, store, captured, fields, overflowed)
             rows = {
                 space: _added(scan.rows_of([scan.prefix + name for name in chosen])) for space, scan in scans.items()
             }
             if query.view and query.campaign is not None:  # Rows that have overflowed no longer name their campaign.
                 whole = _open(stack, store, captured, "", overflowed[:0])
-                sums = {space._replace(view=query.view): scan.totals() for space, scan in whole.items()}
-            totals = {space: windows for space, (_, windows) in sums.items()}
+                totals = {space._replace(view=query.view): scan.totals()[1] for space, scan in whole.items()}
         names = {space: _names(scans[space], each) for space, each in rows.items()}
 
     live = (minute for minute, cells in captured.cells.items() if query.view and _has_overflowed(cells, query.view))
@@ -132,9 +133,16 @@ def _scan(store: FileStore, captured: Capture) -> _Scanned:
     return _Scanned(_windows(query, rows, names, totals, summed, overflows), marks, ranked, table)
 
 
-def _open(stack: ExitStack, store: FileStore, captured: Capture, view: str, overflowed: Integers) -> dict[Space, Scan]:
-    """A scan for each space that the view, or else the campaigns, may have rows in."""
-    query, timeline, scans = captured.query, captured.timeline, {}
+def _open(
+    stack: ExitStack | None,
+    store: FileStore,
+    captured: Capture,
+    view: str,
+    overflowed: Integers,
+    names: Names = ALL_NAMES,
+) -> dict[Space, Scan]:
+    """A scan for each space that the view, or else the campaigns, may have rows in. They remember within `stack`."""
+    query, timeline, scans = captured.query, captured.timeline, dict[Space, Scan]()
     found = chain([Space(view)], *map(spaces_in, store.need(captured.blocks)), *captured.cells.values())
     subject = query.advertiser, None if view else query.campaign
     room = captured.most_rows
@@ -146,17 +154,68 @@ def _open(stack: ExitStack, store: FileStore, captured: Capture, view: str, over
 
     for space in {space for space in found if space.view == view}:
         live = {minute: cells[space] for minute, cells in captured.cells.items() if space in cells}
-        known = stack.enter_context(remembering(*subject, space))
-        scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed
+        known = stack.enter_context(remembering(*subject, space)) if stack else Known()
+        scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed, names
         scans[space] = Scan(store, captured.blocks, timeline.schedule, *scope)
         scans[space].on_read = charge
     return scans
 
 
-def _choose(
-    query: Query, fields: tuple[str, ...], scans: dict[Space, Scan], events: dict[Space, Integers]
-) -> tuple[list[bytes], int | None]:
-    """The names to show, and how many were ranked."""
+class _Ranking(NamedTuple):
+    chosen: dict[bytes, int]
+    """The names to show, with their events if they were chosen by those."""
+    ranked: int | None
+    totals: dict[Space, Integers]
+    """Of all names, for each window."""
+
+
+def _rank(
+    stack: ExitStack, store: FileStore, captured: Capture, fields: tuple[str, ...], overflowed: Integers
+) -> tuple[dict[Space, Scan], _Ranking]:
+    query = captured.query
+    scope = store, captured, query.view, overflowed
+    with suppress(TooManyKeys), ExitStack() as attempt:
+        scans = _open(attempt, *scope)
+        ranking = _choose(query, fields, scans, KEYS_AT_ONCE if query.view else math.inf)
+        stack.enter_context(attempt.pop_all())
+        return scans, ranking
+    scans = _open(None, *scope)
+    ranges = scans[Space(query.view)].ranges(KEYS_AT_ONCE // VIEW_PAGE_KEYS)
+    return scans, _choose_in_parts(query, fields, ranges, partial(_open, None, *scope))
+
+
+def _choose_in_parts(
+    query: Query, fields: tuple[str, ...], ranges: list[Names], scan: Callable[[Names], dict[Space, Scan]]
+) -> _Ranking:
+    """No name is in two parts, so the top of all is among the parts' tops."""
+    wanted = query.top and replace(query.top, count=query.top.offset + query.top.count, offset=0)
+    chosen, ranked, totals = dict[bytes, int](), 0, dict[Space, Integers]()
+    for names in ranges:
+        part = _choose(replace(query, top=wanted), fields, scans := scan(names))
+        if names is ranges[0] and scans[Space(query.view)].key_count * len(ranges) > limits.RANKED_KEYS:
+            raise Invalid(
+                f"the view seems to have over {limits.RANKED_KEYS:,} keys in this range; ask for a shorter one"
+            )
+        scans.clear()
+        chosen, ranked = chosen | part.chosen, ranked + (part.ranked or 0)
+        totals = {space: windows + totals.get(space, 0) for space, windows in part.totals.items()}
+        if wanted and wanted.names is None:
+            chosen = _best(chosen, Top(wanted.count))
+        elif len(chosen) > _most_rows():
+            raise too_many(_most_rows())
+    if query.top and query.top.names is None:
+        chosen = _best(chosen, Top(query.top.count, query.top.offset))
+    return _Ranking(chosen, ranked if wanted else None, totals)
+
+
+def _best(events: dict[bytes, int], wanted: Top) -> dict[bytes, int]:
+    return {name: events[name] for name in top.choose([*events], np.array([*events.values()], np.int64), wanted)[0]}
+
+
+def _choose(query: Query, fields: tuple[str, ...], scans: dict[Space, Scan], most_keys: float = math.inf) -> _Ranking:
+    events, totals = dict[Space, Integers](), dict[Space, Integers]()
+    for space, scan in scans.items():
+        events[space], totals[space] = scan.totals(most_keys)
     basic, total = scans[Space(query.view)], events[Space(query.view)]
     for space, scan in scans.items():
         if space.type and len(some := np.flatnonzero(events[space])):
@@ -167,15 +226,21 @@ def _choose(
         is_wanted = campaign_test(fields, query.campaign)
         total = total * np.fromiter((is_wanted(key[skipped:].decode()) for key in keys), np.bool_, len(total))
     if query.top is None:
-        return [keys[at][skipped:] for at in np.flatnonzero(total).tolist()], None
+        return _Ranking({keys[at][skipped:]: 0 for at in np.flatnonzero(total).tolist()}, None, totals)
     chosen, ranked = top.choose(keys, total, query.top)
-    return [key[skipped:] for key in chosen] if query.top.names is None else [*map(str.encode, query.top.names)], ranked
+    if query.top.names is not None:
+        return _Ranking(dict.fromkeys(map(str.encode, query.top.names), 0), ranked, totals)
+    names = (key[skipped:] for key in chosen)
+    return _Ranking(dict(zip(names, total.take(basic.number(chosen)).tolist(), strict=True)), ranked, totals)
+
+
+def _most_rows() -> int:
+    return min(limits.ROWS_IN_ANSWER, limits.ANSWER_BYTES // SHORTEST_ROW_BYTES)
 
 
 def _added(parts: Iterable[Rows]) -> Rows:
-    most_rows = min(limits.ROWS_IN_ANSWER, limits.ANSWER_BYTES // SHORTEST_ROW_BYTES)
-    if (rows := add_up(parts, most_rows)) is None:
-        raise too_many(most_rows)
+    if (rows := add_up(parts, _most_rows())) is None:
+        raise too_many(_most_rows())
     return rows
 
 
