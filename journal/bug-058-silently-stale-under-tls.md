@@ -38,3 +38,5 @@ answer without an age, such as CSV, spend or a 304, is taken to be 2 s old.
 
 A reader behind a relay that is seconds late must connect again. The bound can be twice the true wait, so some are dropped early.
 `age_ms` still leaves out the time in the relay, as it does the network's.
+
+[Bug 234](bug-234-paused-after-the-stamp.md#the-last-025-s) ended the relay's grace of 0.25 s.

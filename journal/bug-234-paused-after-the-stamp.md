@@ -33,3 +33,9 @@ and to the reader it is a delay of the network. Reading again instead of stampin
 
 One more look at the clock for each answer; not timed. A download for HTTP/1.0 states an age that is 1 s higher. If spooling outlasts
 that by 0.25 s, it is read once more and says `stale`. A large poll whose 304 has lapsed gets 503.
+
+## The last 0.25 s
+
+An answer could still leave the gateway 0.25 s after its stamp, and under TLS even 0.25 s after it had turned stale. Every `age_ms` now includes that time, and the relay
+grants no more. So `age_ms` is at least 250, and an answer turns stale at a true age of 2.75 s. Dropping only the relay's grace would have closed the connections of
+answers that were nearly stale. `test_an_age_holds_for_as_long_as_its_answer_may_be_sent` in `tests/serving/test_ages.py` fails without this.

@@ -195,6 +195,22 @@ def test_a_cluster_whose_disks_were_all_replaced_still_deletes(start_cluster, s3
     wait_until(lambda: key_of(file) not in s3.sizes(), "the deletion")
 
 
+def test_the_wait_ends_only_once_the_bucket_lists_a_new_folder(start_cluster, s3: S3, monkeypatch):
+    def owners():
+        key = next(key for key in s3.sizes() if key.endswith("owners/0"))
+        return s3.server.client.get_object(Bucket=s3.name, Key=key)["Body"].read()
+
+    monkeypatch.setenv("KESTREL_SETTLE", "10000s")
+    cluster = start_cluster(*QUICK, "--archive", s3.url)
+    assert cluster.cli("cluster", "wait").returncode == 0
+    before, node = owners(), int(cluster.status()["partitions"][0]["leader"] == "n0")
+    cluster.kill(node)
+    cluster.node_dir(node).rename(cluster.dir / "former")
+    cluster.restart(node)
+    assert cluster.cli("cluster", "wait").returncode == 0
+    assert owners() != before
+
+
 def test_a_copy_with_another_archive_outlives_the_originals_objects(start_cluster, s3: S3, tmp_path):
     cluster = start_cluster(*QUICK, "--archive", s3.url)
     save(cluster, story.history(START))

@@ -101,7 +101,7 @@ def test_nor_one_that_the_relay_had_already_taken(pair):
     def fill():
         while not link.unsent_bytes:
             link.write(bytes(10_000))
-        link.other.pass_on(frames.header(5, uptime() + 1, uptime()) + b"fresh")
+        link.other.pass_on(frames.header(5, uptime() + 1) + b"fresh")
 
     with stalled(pair, fill) as outlast:
         outlast()

@@ -38,6 +38,10 @@ class Distances:
         """What distance adds to a commit of a leader on this node."""
         return min(self._usual.values(), default=0.0)
 
+    @property
+    def farthest_s(self) -> float:
+        return max(self._usual.values(), default=0.0)
+
     def trip_s(self, zone: str) -> float:
         """The round trip without any queue. 0 until the zone has answered."""
         return self._usual.get(zone, 0.0)

@@ -150,6 +150,8 @@ class Objects:
 
     async def recount(self) -> None:
         """Brings `lost` and `unread` up to date, by lists that are made after this call began."""
+        with contextlib.suppress(KestrelError):  # Once `cluster wait` has passed, the next listed folder may go.
+            await self._ownership.review()
         self._damaged &= self._partition.timeline.files.keys()
         held, unlisted = await self._held(), list[FileRef]()
         listed: dict[str, dict[str, Listed]] = {}

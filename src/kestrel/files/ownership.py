@@ -65,12 +65,17 @@ class Ownership:
         self.owned = self.is_refused = False
         self._partition, self._network, self._url = partition, network, url
         self._name = f"owners/{partition.number}"
+        self._reviewing = asyncio.Lock()
         self._listed: dict[str, str] = {}
         self._voters: tuple[Voter, ...] = ()
         """Those whose folders were last listed. A restart changes a voter, and may have changed its folder."""
 
     async def review(self) -> None:
         """Raises unless this cluster is the owner. It makes no request while the replicas stay as they are."""
+        async with self._reviewing:
+            await self._review()
+
+    async def _review(self) -> None:
         route = self._partition.replica.route
         if not self._url or route.voters == self._voters:
             return

@@ -6,14 +6,12 @@ An answer that calls its counts fresh is only true for a while, and a node that 
 import math
 import struct
 
-from kestrel import limits
-
 _HEADER = struct.Struct("dQ")
 
 
-def header(size: int, fresh_until: float, now: float) -> bytes:
+def header(size: int, fresh_until: float) -> bytes:
     """Times are in `uptime`, which a machine's processes share."""
-    return _HEADER.pack(max(fresh_until, now + limits.TRANSIT_S), size)
+    return _HEADER.pack(fresh_until, size)
 
 
 def undated(content: bytes) -> bytes:

@@ -19,7 +19,6 @@ import msgspec
 from kestrel import limits
 from kestrel.http import frames
 from kestrel.http.sockets import Socket
-from kestrel.times import uptime
 
 Message = tuple[bytes, int, bytes]
 """The name of the relay's local socket, how many bytes of that come first, and a frame."""
@@ -58,7 +57,7 @@ class Outbox:
         if local.queued_frame or not local.may_share or len(data) > _MESSAGE_BYTES:
             local.write(data, fresh_until)
             return
-        local.queued_frame = frames.header(len(data), fresh_until, uptime()) + data
+        local.queued_frame = frames.header(len(data), fresh_until) + data
         if not self._queue:
             self._loop.call_soon(self._flush)
         self._queue.append((local, name))

@@ -25,7 +25,6 @@ from kestrel.http.arrivals import Arrivals
 from kestrel.http.messages import Response
 from kestrel.http.tls import Session
 from kestrel.http.wire import Wire
-from kestrel.times import uptime
 
 LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
@@ -154,7 +153,7 @@ class Socket(_sockets.Socket):
 
     def _begin_frame(self, size: int, fresh_until: float) -> bytes:
         """A frame that still waits in the outbox goes first, and this way."""
-        opening, self.queued_frame = self.queued_frame + frames.header(size, fresh_until, uptime()), b""
+        opening, self.queued_frame = self.queued_frame + frames.header(size, fresh_until), b""
         self.relayed_bytes += len(opening) + size
         return opening
 

@@ -22,17 +22,23 @@ class Rounds:
         self.failing_since: float | None = None
         """On a stripe: all its reports since then have failed."""
         self._begun = self._completed = 0
+        self._owed_since: float | None = None
         self._waiters: dict[asyncio.Future[None], int] = {}
 
     async def await_complete(self) -> None:
         """Returns once a round that began after this call has gathered all that the stripes had saved."""
         self.wanted.set()
+        self._owed_since = self._owed_since or asyncio.get_running_loop().time()
         try:
             await self._await_later_than(self._begun, PATIENCE_S)
         except TimeoutError:
             raise Unavailable(
                 "a log that this partition is spread over does not answer; see `kestrel status`"
             ) from None
+
+    def waited_s(self) -> float:
+        """For how long readers have waited without any round being completed."""
+        return 0.0 if self._owed_since is None else asyncio.get_running_loop().time() - self._owed_since
 
     async def await_running(self) -> None:
         """Gives a round that is under way a moment to end. A stream's update would otherwise just miss it."""
@@ -57,6 +63,7 @@ class Rounds:
     def complete(self) -> None:
         """For the round that began last."""
         self._completed = self._begun
+        self._owed_since = asyncio.get_running_loop().time() if self.wanted.is_set() else None
         for waiter, begun in self._waiters.items():
             if begun < self._begun and not waiter.done():
                 waiter.set_result(None)

@@ -112,7 +112,8 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
         return self.time - self.lag_ms
 
     def age_after(self, seconds: float) -> int | None:
-        return None if self.age_ms is None else int(self.age_ms + seconds * 1000) + 1
+        """With the time that an answer may still wait in the gateway, after the last look at the clock."""
+        return None if self.age_ms is None else int(self.age_ms + (seconds + limits.TRANSIT_S) * 1000) + 1
 
     def fields(self, age_ms: int | None) -> bytes:
         """An answer's JSON from after the advertiser to before the first window."""
@@ -168,12 +169,14 @@ def is_stale(age_ms: int | None) -> bool:
 
 def fresh_for_s(age_ms: int | None) -> float:
     """For how long an answer that states this age may still be delivered."""
-    return math.inf if age_ms is None or is_stale(age_ms) else (limits.STALE_AFTER_MS - age_ms) / 1000
+    if age_ms is None or is_stale(age_ms):
+        return math.inf
+    return (limits.STALE_AFTER_MS - age_ms) / 1000 + limits.TRANSIT_S
 
 
 def good_for_s(age_ms: int | None) -> float:
     """For how long an answer that states this age may still be written."""
-    return math.inf if is_stale(age_ms) else min(limits.TRANSIT_S, fresh_for_s(age_ms))
+    return math.inf if is_stale(age_ms) else limits.TRANSIT_S
 
 
 def answer_opening(advertiser: str, fields: tuple[str, ...] = ()) -> bytes:

@@ -37,6 +37,8 @@ PATIENCE_S = 3.0
 DOUBT_S = 0.25
 """A leader that has not answered for this long is checked, and again as often."""
 _CONFIRM_TIMEOUT_S = 0.4
+_TRIPS_IN_ROUND = 5
+"""A round of a spread partition takes three round trips, and some work."""
 _NO_QUORUM = "has no leader with a quorum"
 _checks: dict[Hashable, asyncio.Task[bool | None]] = {}
 """The checks of leaders that are under way."""
@@ -100,17 +102,21 @@ def check_open(node: Host) -> None:
 
 def install(node: Host) -> None:
     async def confirm(request: Confirm) -> bool:
-        await confirmed(node, request.partition)
+        """Across regions, two rounds take longer than a gateway waits. So it is enough that they keep ending."""
+        partition = node.leading(request.partition)
+        is_spread = bool(partition.timeline.spread.stripes)
+        is_on_time = is_spread and partition.rounds.waited_s() < _TRIPS_IN_ROUND * node.view.distances.farthest_s
+        await confirmed(node, request.partition, only_leadership=is_on_time)
         return not node.workers.reads_have_stalled()
 
     node.network.handle(Confirm, confirm)
 
 
-async def confirmed(node: Host, number: int) -> Partition:
+async def confirmed(node: Host, number: int, only_leadership: bool = False) -> Partition:
     """The partition, once it is known to hold everything that was committed before this call."""
     partition = node.leading(number)
     try:
-        await partition.confirm()
+        await (partition.confirm_leadership() if only_leadership else partition.confirm())
     except Unavailable as error:
         raise NotLeader(str(error)) from error
     return partition
