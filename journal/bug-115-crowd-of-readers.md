@@ -1,6 +1,10 @@
 # Bug 115: a crowd of readers that connects at once slows live counting
 
-**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and [runs on cores of its own](ci-runs.md). What follows is older.
+**Status:** open on slow cores. With a whole core for its three nodes, [its test passes](ci-runs.md), and the slowest request took 1.3 to 1.6 s of the 3 allowed in four runs.
+With three spinning processes there, which leave the nodes about half of it, 28 to 37 of 40 requests were late in four runs of four. So the test has its mark again.
+
+In the first 4 s, each node's own process then got about 6% of the core. Its serving process got 4%, and its fork server 6%, as in
+[bug 117](bug-117-backlog-delays-live-senders.md#just-after-a-start). No further fix was tried. What follows is older.
 
 ## Who found it
 
@@ -25,7 +29,7 @@ usual time, oldest first. It then starts another serving process only once the o
 
 ## Test
 
-`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/gateway/test_storms.py` has the whole case, and is not strict.
+`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/known_bugs/test_115_crowd_of_readers.py` has the whole case, and is not strict.
 
 ## Options and wrong guesses
 

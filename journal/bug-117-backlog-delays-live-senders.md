@@ -1,6 +1,6 @@
 # Bug 117: a sender's backlog delayed live senders on a busy machine
 
-**Status:** fixed. Its test [passed 15 runs in 15](floods.md#bugs-111-115-and-117), and [runs on cores of its own](ci-runs.md). What follows is older.
+**Status:** open [just after a start](#just-after-a-start), on nodes with a small part of a core.
 
 ## Who found it
 
@@ -43,7 +43,24 @@ A refusal at that stage closes the connection, and is a problem rather than a li
 
 ## Still open
 
-After the second attempt at [bug 113](bug-113-late-refusals.md), `tests/gateway/test_storms.py` passed three runs of four on a busy
+After the second attempt at [bug 113](bug-113-late-refusals.md), the test passed three runs of four on a busy
 machine. In the other, 4 of 40 requests were late. Those were not traced, for lack of time, and no further fix was tried.
 
 The latest measurements, and today's design, are in [floods](floods.md).
+
+## Just after a start
+
+The test had passed 15 runs in 15, and lost its mark. In [30 more](ci-runs.md) it failed again, with 1 of 40 requests late. So it is
+`tests/known_bugs/test_117_backlog_delays_live_senders.py` once more, with the same load and limit.
+
+The slow requests are those of the first 2 s. A node is ready before its fork server has imported the workers' libraries, which takes a second of CPU time at the node's own priority.
+
+| | Each node's CPU time in the first 2 s | Its fork server's | Slowest request |
+|---|---|---|---|
+| As the test runs | 0.24 to 0.26 s | 0.24 to 0.25 s | 1.6 to 2.3 s in seven runs |
+| After 3 s of light traffic | 0.47 to 0.49 s | None | 0.9 and 1.1 s |
+
+A light request that waits half a second is refused, and its repeat a second later then has too little time. With four spinning processes in place of one, eight runs of nine failed.
+
+Importing at a lower priority should end that, but was not built. Plugins run in workers, and live events wait for them, so a busy node that restarts would refuse those events for longer.
+The other way is to report ready only after the imports, which makes every restart slower.

@@ -1,6 +1,6 @@
 # Bug 188: a reader of 12 KiB/s was dropped
 
-**Status:** closed as a stated limit, in `docs/limits.md`. [The argument](#given-up) is below. The test that demanded the impossible is deleted.
+**Status:** given up, and stated in `docs/limits.md`. [The argument](#given-up) is below. `tests/known_bugs/test_188_very_slow_reader_dropped.py` shows what remains.
 
 ## Who found it
 

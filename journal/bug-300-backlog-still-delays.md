@@ -19,7 +19,7 @@ The test was put back, and [bug 117](bug-117-backlog-delays-live-senders.md) has
 
 ## Test
 
-`tests/gateway/test_storms.py`.
+`tests/known_bugs/test_117_backlog_delays_live_senders.py`.
 
 ## Options and wrong guesses
 

@@ -22,9 +22,27 @@ for variable in [name for name in os.environ if name.startswith("AWS_")]:
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 _running: list[Cluster] = []
+_kept: set[Path] = set()
+"""The folders of the first failed tests' clusters."""
+_MOST_KEPT = 5
+
+
+class _FirstLines:
+    """Names each failure and its error as it happens. pytest's own summary comes at the end, and cuts errors short."""
+
+    def __init__(self, config: pytest.Config) -> None:
+        self._config = config
+
+    @pytest.hookimpl(trylast=True)
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        if report.failed and (terminal := self._config.pluginmanager.get_plugin("terminalreporter")):
+            crash = getattr(report.longrepr, "reprcrash", None)
+            error = (crash.message if crash else report.longreprtext).partition("\n")[0]
+            terminal.write_line(f"\nFAILED {report.nodeid} - {error[:500]}")
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(_FirstLines(config))
     config.addinivalue_line("markers", "alone: overloads real nodes, so its limits hold only on cores of its own")
 
 
@@ -37,13 +55,18 @@ def _all_cores_afterwards(request: pytest.FixtureRequest) -> Iterator[None]:
         assert request.node.get_closest_marker("alone"), "a test that sets a core aside needs the mark `alone`"
 
 
+def _delete_unless_kept(folder: Path) -> None:
+    if folder not in _kept:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
 @contextlib.contextmanager
 def _clusters(folder: Path) -> Iterator[Callable[..., Cluster]]:
     with contextlib.ExitStack() as cleanup:
 
         def start(*flags: str, nodes: int = 3, supervised: bool = False) -> Cluster:
             cluster = Cluster(folder / f"cluster{len(_running)}", *flags, nodes=nodes, supervised=supervised)
-            cleanup.callback(shutil.rmtree, cluster.dir, ignore_errors=True)
+            cleanup.callback(_delete_unless_kept, cluster.dir)
             _running.append(cluster)
             cleanup.callback(_running.remove, cluster)
             return cleanup.enter_context(cluster)
@@ -97,4 +120,6 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
     report = yield
     if report.failed:
         report.sections += [(f"logs of {cluster.dir}", cluster.logs()) for cluster in _running]
+        if len(_kept) < _MOST_KEPT:
+            _kept.update(cluster.dir for cluster in _running)
     return report

@@ -31,7 +31,8 @@ def explain(output: str, status: int) -> str:
     lines = output.splitlines()
     verdict = [line for line in lines if line.startswith("FAIL")]
     examples = [line for line in lines if line.startswith("VIOLATION")]
-    if not verdict:
-        return "\n".join([f"the check ended with status {status}: {''.join(lines[-1:])}", *lines[-20:-1]])
     kept = [f"The record and the nodes' logs are in {folder}" for folder in re.findall(r"\bkept (/.+)", output)]
+    kept = kept or [f"The nodes' logs are in {folder}" for folder in re.findall(r"starting a cluster in (/.+)", output)]
+    if not verdict:
+        return "\n".join([f"the check ended with status {status}: {''.join(lines[-1:])}", *kept, *lines[-20:-1]])
     return "\n".join([". ".join(verdict + examples[:1]), *kept, *examples[1:]])

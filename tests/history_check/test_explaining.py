@@ -13,3 +13,8 @@ def test_the_first_line_names_the_broken_check_and_an_example():
 
 def test_the_first_line_of_a_crash_is_its_error():
     assert explain("Traceback:\n  File x\nKeyError: 3\n", 1).startswith("the check ended with status 1: KeyError: 3\n")
+
+
+def test_a_check_that_ended_without_a_record_names_its_logs():
+    for end in "KeyError: 3", "FAIL: no status from n0":
+        assert explain(f"12:00 starting a cluster in /tmp/x\n{end}\n", 1).splitlines()[1].endswith("logs are in /tmp/x")

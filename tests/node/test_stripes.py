@@ -76,7 +76,7 @@ def test_old_records_are_read_while_the_slow_path_hangs_on_another_days_late_eve
     query = {"advertiser": "a1", "from": minute, "to": minute + MINUTE}
     with paused([each for each in workers if "step" in each.cmdline()]):
         assert cluster.send([event("late", time=story.days_ago(20))]).status == 202
-        assert b'"old"' in cluster.get("/v1/log", query, timeout=20).body
+        assert b'"old"' in cluster.get("/v1/log", query, timeout=8).body
 
 
 def test_one_order_to_trust_the_disks_covers_all_logs_of_a_partition(start_cluster):
