@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from kestrel.errors import Invalid, NotLeader, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
-from kestrel.net import codec, connection, dial, frames, link, rpc
+from kestrel.net import codec, connection, dial, frames, link, parcels, rpc
 from kestrel.net.frames import FrameReader, Kind, Malformed
 from kestrel.net.rpc import Network
 from kestrel.topics import topic, topic_of
@@ -357,3 +357,21 @@ async def test_a_peer_of_another_release_is_named_until_it_is_upgraded():
     await until(lambda: caller.send("b", Note(1)) or not caller.other_releases)
     await caller.close()
     await upgraded.close()
+
+
+async def test_a_message_that_is_too_large_is_dropped_and_logged(start, monkeypatch, caplog):
+    monkeypatch.setattr(rpc, "MESSAGE_BYTES", 1000)
+    a, b, heard = await start("a"), await start("b"), []
+    b.listen(Note, lambda _, note: heard.append(note.number))
+    a.send("b", Note(1, bytes(2000)))
+    a.send("b", Note(2))
+    await until(lambda: heard == [2])
+    assert a.counters.messages_dropped == 1 and "a Note for b was dropped" in caplog.text
+
+
+async def test_a_parcel_may_be_larger_than_any_message(start, monkeypatch):
+    monkeypatch.setattr(rpc, "MESSAGE_BYTES", 1000)
+    a, b, pieces = await start("a"), await start("b"), [bytes([number]) * 900 for number in range(5)]
+    assert await parcels.collect(a, parcels.Parcels("b", b).hold(pieces)) == pieces
+    with pytest.raises(Unavailable, match="no longer holds"):
+        await parcels.collect(a, parcels.Parcel("b", "forgotten", 1))

@@ -1,15 +1,20 @@
 """The stripes' sums in tiny pieces, as if they had millions of rows, while rules change and nodes fail."""
 
+import asyncio
+import json
 from unittest.mock import Mock
 
 import pytest
 
 from kestrel.fastpath import striped_counts
+from kestrel.slowpath import parts
 from kestrel.stripes import merging, recounting, service
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS
+from tests.simulator.disasters import kill_all
 from tests.simulator.run import simulate
-from tests.simulator.test_stripes import changing_rules
+from tests.simulator.test_named_failures import SEED
+from tests.simulator.test_stripes import SpreadScene, changing_rules
 
 
 @pytest.mark.parametrize("seed", [0, 1])
@@ -23,3 +28,48 @@ def test_the_promises_hold_when_sums_and_recounts_are_cut_into_pieces(seed, monk
         monkeypatch.setattr(striped_counts, name, value)
     assert simulate(seed, changing_rules, spread=True).oracle.seen["Enforce"]
     assert merges.called and any(call.args[1].hashed for call in recounts.call_args_list)
+
+
+@pytest.fixture
+def left_out(monkeypatch):
+    """Every sum is too large for a checkpoint, and every minute for a message. Gives the sums that were borrowed."""
+    fill, filled = striped_counts.Sum.fill, []
+    monkeypatch.setattr(striped_counts, "CHECKPOINT_BYTES", -1)
+    monkeypatch.setattr(parts, "PIECE_ROWS", 2)
+    monkeypatch.setattr(striped_counts.Sum, "fill", lambda own, *given: (filled.append(own), fill(own, *given))[1])
+    return filled
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_the_promises_hold_when_checkpoints_leave_the_sums_out(seed, left_out):
+    assert simulate(seed, changing_rules, spread=True).oracle.seen["Enforce"]
+    assert left_out
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+def test_restarted_replicas_borrow_the_sum_and_count_it_again_only_if_none_has_it(at_once, left_out):
+    async def shown(scene):
+        while (answer := await scene.reader.read("acme", confirmed=True)) is None:
+            await asyncio.sleep(0.01)
+        windows = [each for each in json.loads(b"[%b]" % answer.windows) if each["campaigns"]]
+        return [(each["kind"], each["campaigns"]["c1"]["impressions"]) for each in windows]
+
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(2)
+        await scene.until(scene.closes_at)
+        await scene.sender.send([scene.event(name, scene.closes_at) for name in "abcdef"])
+        assert await shown(scene) == [("provisional", 6)]
+        await scene.leader.spawn(scene.leader.partitions[scene.number].archive_all_written())
+        await asyncio.sleep(0.5)
+        if at_once:
+            kill_all(world)
+        for name in world.routes[scene.number].nodes if not at_once else world.names:
+            if not at_once:
+                world.processes[name].crash()
+            world.start(name)
+            await asyncio.sleep(0 if at_once else 3)
+        assert await shown(scene) == [("provisional", 6)]
+        assert bool(world.oracle.seen["Recounted"]) == at_once and (at_once or left_out)
+
+    simulate(SEED, story)

@@ -2,7 +2,8 @@
 
 import asyncio
 import random
-from unittest.mock import patch
+from io import BytesIO
+from unittest.mock import Mock, patch
 
 import pyarrow as pa
 import pytest
@@ -14,9 +15,14 @@ from kestrel.counting.tallies import Tallies
 from kestrel.fastpath import striped_counts
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.state import State
-from kestrel.fastpath.striped_counts import Sum, merge
+from kestrel.fastpath.striped_counts import Piece, Sum, merge
+from kestrel.log import peer
+from kestrel.log.entry import Snapshot
+from kestrel.log.messages import Append
+from kestrel.partition.replication import BUNDLE_BYTES, Replication
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.stripes.recounting import RECORD_ROWS, cut_by_hash
+from kestrel.workers import wire
 
 ROWS = 300_000
 
@@ -107,3 +113,39 @@ def test_a_sum_keeps_its_counts_through_merges_closings_and_new_rules(seed, monk
             sums, plain[1] = [sums[0].followed_by(sums[1], minute), Sum()], Counter()
         list(sums[which].copy_to(copy := Counter()))
         assert copy.digest(floor, END_OF_TIME) == plain[which].digest(floor, END_OF_TIME)
+
+
+def test_a_checkpoint_stays_small_however_large_the_sum_is(parts):
+    state = State(Settings(), None)
+    state.timeline.spread.counted_until = END_OF_TIME
+    state.striped.current.pieces = [Piece(5, 6, parts[0])] * (64 * 2**20 // len(parts[0]))
+    assert len((snapshot := state.snapshot()).state) < 2**20
+    assert State(Settings(), State(Settings(), snapshot).snapshot()).striped.current.is_missing
+
+
+def test_a_borrowed_sum_has_each_record_once():
+    own, other, records = Sum(None), Sum(), [counts([number, 0]) for number in range(1, 6)]
+    own.add(records[0], 1)
+    with own.noting_additions():
+        for position in range(2, 5):
+            own.add(records[position - 1], position)
+        for each in records[:3]:
+            other.add(each)
+        own.fill(other.whole(), 3)
+    own.add(records[4], 5)
+    assert digest(*(piece.packed for piece in own.whole())) == digest(*records)
+
+
+def test_no_message_outgrows_its_limit_by_checkpoints(monkeypatch):
+    monkeypatch.setattr(peer, "SNAPSHOT_BYTES", 10)
+    snapshot, node = Snapshot(5, 0, bytes(BUNDLE_BYTES + 1)), Mock()
+    assert peer.read_after(Mock(base=5, last=5, snapshot=lambda: snapshot), 0) == (None, [])
+    Replication._send(Mock(node=node), "n1", [Append(None, 0, 0, 0.0, snapshot=snapshot)] * 3)
+    assert [len(call.args[1].messages) for call in node.network.send.call_args_list] == [1, 1, 1]
+
+
+def test_a_workers_large_reply_crosses_the_loop_in_parts():
+    reply = [(bytes([number]) * 2**20, number) for number in range(40)]
+    parts = wire.read(BytesIO(b"".join(wire.pack_reply(reply))))
+    assert max(map(len, parts)) == 2**20 and wire.unpack(parts) == reply
+    assert type(wire.unpack(parts)[0][0]) is bytes

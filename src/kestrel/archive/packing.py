@@ -1,6 +1,6 @@
 """A counter's table as bytes, for runs, records and checkpoints. Nothing here knows what its rows mean."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
 
@@ -22,8 +22,14 @@ def unpack(packed: bytes | memoryview) -> pa.Table:
 def trim(table: pa.Table) -> pa.Table:
     """A few rows of a large table, without the names that only its other rows have."""
     for place, name in enumerate(("advertiser", "campaign")):
-        table = table.set_column(place, name, table[name].combine_chunks().dictionary_decode().dictionary_encode())
+        names = table[name].combine_chunks()
+        plain = names.dictionary_decode() if pa.types.is_dictionary(names.type) else names
+        table = table.set_column(place, name, plain.dictionary_encode())
     return table
+
+
+def slices(table: pa.Table, rows: int) -> Iterator[pa.Table]:
+    return (trim(table.slice(at, rows)) for at in range(0, len(table), rows))
 
 
 def export(counter: Counter) -> bytes:

@@ -1,12 +1,13 @@
-"""What the stripes have added to a home's open windows. Every replica of the home keeps it, also in its checkpoint.
+"""What the stripes have added to a home's open windows. The home's replicas keep it.
 
 So a home builds its fold without asking a stripe, and without reading their archives. The sums may have millions of
-rows, so no call handles more than a piece of them.
+rows, so no call handles more than a piece of them, and a checkpoint holds only small ones.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from weakref import WeakSet
 
 import msgspec
@@ -26,6 +27,8 @@ RECENT_BYTES = 8 * MIB
 SLICE_ROWS = 16_384
 UNMERGED_BYTES = 8 * MIB
 """Pieces repeat each other's rows. They are merged once their size has doubled, and grown by this much more."""
+CHECKPOINT_BYTES = 8 * MIB
+"""A checkpoint leaves out a larger sum. The log writes it again at each election, and sends it as one message."""
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):
@@ -36,9 +39,9 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     packed: bytes
 
     @classmethod
-    def of(cls, table: pa.Table) -> Piece:
+    def of(cls, table: pa.Table, packed: bytes = b"") -> Piece:
         minutes = pc.min_max(table["minute"]).as_py()
-        return cls(minutes["min"], minutes["max"] + 1, packing.pack(table))
+        return cls(minutes["min"], minutes["max"] + 1, packed or packing.pack(table))
 
     def rows(self) -> pa.Table:
         table = packing.unpack(self.packed)
@@ -50,12 +53,15 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
 class Sum:
     """Packed pieces that never change, and a small counter of the latest rows."""
 
-    def __init__(self, pieces: Iterable[Piece] = ()) -> None:
-        self.pieces = [piece for piece in pieces if piece.start < piece.end]
+    def __init__(self, pieces: Iterable[Piece] | None = ()) -> None:
+        self.is_missing = pieces is None
+        """A checkpoint has left it out. It keeps no rows until `fill`."""
+        self.pieces = [piece for piece in pieces or () if piece.start < piece.end]
         self.followers: WeakSet[Counter] = WeakSet()
         """They get all further rows too."""
         self._recent = Counter()
         self._merged_bytes = self._bytes()
+        self._noted: list[tuple[int, Piece]] | None = None
 
     @classmethod
     def restore(cls, exported: bytes, level: int) -> Sum:
@@ -63,10 +69,12 @@ class Sum:
             return cls()
         if level < 6:
             return cls([Piece.of(packing.unpack(exported))])
-        return cls(msgspec.msgpack.decode(exported, type=list[Piece]))
+        return cls(msgspec.msgpack.decode(exported, type=list[Piece] | None))
 
     def export(self, level: int) -> bytes:
         """For a checkpoint. Below level 6, that has one packed table."""
+        if level >= 6 and (self.is_missing or self._bytes() > CHECKPOINT_BYTES):
+            return msgspec.msgpack.encode(None)
         if level >= 6:
             return msgspec.msgpack.encode(pieces) if (pieces := self.whole()) else b""
         total = Counter()
@@ -78,7 +86,24 @@ class Sum:
     def needs_merging(self) -> bool:
         return self._bytes() > 2 * self._merged_bytes + UNMERGED_BYTES
 
-    def add(self, exported: bytes) -> None:
+    @contextmanager
+    def noting_additions(self) -> Iterator[None]:
+        self._noted = noted = list[tuple[int, Piece]]()
+        try:
+            yield
+        finally:
+            self._noted = None if self._noted is noted else self._noted
+
+    def fill(self, pieces: Iterable[Piece], position: int) -> None:
+        """Takes another replica's whole sum at a position that this one has reached while `noting_additions`."""
+        self.pieces = [*pieces, *(piece for at, piece in self._noted or () if at > position)]
+        self.is_missing, self._merged_bytes = False, self._bytes()
+
+    def add(self, exported: bytes, position: int = 0) -> None:
+        if self.is_missing:
+            if exported and self._noted is not None:
+                self._noted.append((position, Piece.of(packing.unpack(exported), exported)))
+            return
         packing.load(exported, self._recent, *self.followers)
         if self._recent.memory_bytes > RECENT_BYTES:
             self.pieces, self._recent = self.whole(), Counter()
@@ -104,6 +129,8 @@ class Sum:
 
     def followed_by(self, later: Sum, minute: int) -> Sum:
         """This one's minutes before that minute, and the other's from there on, with the other's followers."""
+        if self.is_missing or later.is_missing:
+            return Sum(None)
         earlier = (replace(piece, end=min(piece.end, minute)) for piece in self.whole())
         joined = Sum([*earlier, *(replace(piece, start=max(piece.start, minute)) for piece in later.whole())])
         joined.followers = later.followers
@@ -118,8 +145,7 @@ def merge(_: object, pieces: Sequence[Piece], start: int) -> list[Piece]:
     total = Counter()
     for piece in pieces:
         total.load(piece.rows())
-    table = total.table(start, dictionaries=True)
-    return [Piece.of(packing.trim(table.slice(at, 4 * SLICE_ROWS))) for at in range(0, len(table), 4 * SLICE_ROWS)]
+    return [*map(Piece.of, packing.slices(total.table(start, dictionaries=True), 2 * SLICE_ROWS))]
 
 
 def _load(pieces: Iterable[Piece], counter: Counter) -> Iterator[int]:
@@ -135,9 +161,13 @@ class StripedCounts:
         self._timeline = timeline
         exported, timeline.striped_counts = timeline.striped_counts, (b"", b"")
         self.current, self.pending = (Sum.restore(each, timeline.level) for each in exported)
+        self._replace_needless()
 
     def export(self) -> tuple[bytes, bytes]:
         return self.current.export(self._timeline.level), self.pending.export(self._timeline.level)
+
+    def of(self, is_pending: bool) -> Sum:
+        return self.pending if is_pending else self.current
 
     def is_followed_by(self, counter: Counter) -> bool:
         """A sum that begins again from nothing has no followers."""
@@ -151,10 +181,10 @@ class StripedCounts:
         """Takes each record that took effect."""
         timeline, spread = self._timeline, self._timeline.spread
         if isinstance(record, Gathered):
-            self.current.add(record.counts)
-            self.pending.add(record.pending or b"")
+            self.current.add(record.counts, timeline.position)
+            self.pending.add(record.pending or b"", timeline.position)
         elif isinstance(record, Recounted):
-            (own := self.pending if record.is_pending else self.current).add(record.counts)
+            (own := self.of(record.is_pending)).add(record.counts, timeline.position)
             own.forget(timeline.exact_until)
             for counter in own.followers:
                 counter.forget(timeline.exact_until)
@@ -166,4 +196,13 @@ class StripedCounts:
         if spread.current.since == timeline.position:
             self.current = Sum()
         if spread.pending.since == timeline.position:
+            self.pending = Sum()
+        self._replace_needless()
+
+    def _replace_needless(self) -> None:
+        """A missing sum need not be fetched if none of its rows can count."""
+        timeline = self._timeline
+        if self.current.is_missing and not timeline.has_striped_windows:
+            self.current = Sum()
+        if self.pending.is_missing and not (timeline.has_striped_windows and timeline.pending):
             self.pending = Sum()

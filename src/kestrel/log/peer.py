@@ -10,12 +10,16 @@ from kestrel.log.messages import Ack, Fitness
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
 """Sent but not yet synced. A slow peer holds no more than this of anyone's memory."""
+SNAPSHOT_BYTES = 240 << 20
+"""A larger one would not fit in a message. Only below level 6 can a checkpoint hold that many open counts."""
 CATCH_UP_S = 2.0
 
 
 def read_after(log: Log, after: int) -> tuple[Snapshot | None, list[Entry]]:
-    """What a replica that has everything up to `after` needs next. Nothing, while that can't be read."""
+    """What a replica that has everything up to `after` needs next. Nothing, while that can't be read or sent."""
     snapshot = log.snapshot() if after < log.base else None
+    if snapshot and len(snapshot.state) > SNAPSHOT_BYTES:
+        return None, []
     after = max(after, log.base)
     try:
         return snapshot, log.read(after + 1, MESSAGE_BYTES) if after < log.last else []

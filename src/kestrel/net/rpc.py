@@ -126,11 +126,16 @@ class Network:
         return await self._link(node, bulk).call(topic, _encode(request), reply_type, timeout)
 
     def send(self, node: str, message: object) -> None:
-        """One-way and ordered, but dropped while the peer is down or its buffer is full."""
+        """One-way and ordered, but dropped while the peer is down or its buffer is full, or if it is too large."""
         if node == self.name:
-            self._loopback.send(message)
+            return self._loopback.send(message)
+        try:
+            body = _encode(message)
+        except (Invalid, MemoryError) as error:
+            self.counters.messages_dropped += 1
+            log.error("a %s for %s was dropped: %s", type(message).__name__, node, str(error) or "out of memory")
         else:
-            self._link(node, False).send(topic_of(type(message)), _encode(message))
+            self._link(node, False).send(topic_of(type(message)), body)
 
     def _connected(self) -> None:
         for observer in self._connect_observers:

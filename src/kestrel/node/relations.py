@@ -17,6 +17,9 @@ def broken() -> list[str]:
         "a bundle of entries must fit in a message": (
             replication.BUNDLE_BYTES + peer.MESSAGE_BYTES + limits.UNCOMMITTED_BYTES <= frames.MESSAGE_BYTES
         ),
+        "a checkpoint must fit in a message": (
+            replication.BUNDLE_BYTES + peer.SNAPSHOT_BYTES + 2 * peer.MESSAGE_BYTES <= frames.MESSAGE_BYTES
+        ),
         "a gateway must have room for the largest body": (
             limits.BODY_BYTES <= limits.INCOMING_BYTES * 3 // 4
             and limits.BODY_BYTES_UNZIPPED <= limits.LARGE_BODY_BYTES

@@ -20,6 +20,7 @@ from kestrel.fastpath.stripe import StripeState
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
 from kestrel.slowpath.untried import append_unserved, at_fault, exempt, screen_tail
 from kestrel.storage.store import Unfetchable, with_files
+from kestrel.stripes.lending import regain_sums
 from kestrel.stripes.warming import fold_from_archive
 from kestrel.times import until_tick
 
@@ -51,7 +52,7 @@ async def warm_up(node: Node, partition: Partition) -> None:
     """Ends with the fold attached, or after a pause if a file can't be had; the partition then starts another."""
     if is_large := _is_large(partition):
         await _rest(partition, STANDBY_WAIT_S + partition.number % STANDBY_TURNS)
-    if not await _passes_trial(node, partition):
+    if not (await _has_sums(node, partition) and await _passes_trial(node, partition)):
         await asyncio.sleep(RETRY_S)
         return
     rebuild, began = Rebuild(partition.state), node.now().monotonic
@@ -98,6 +99,15 @@ async def _from_archive(node: Node, partition: Partition, rebuild: Rebuild) -> F
     await fetch_runs(node.files.fetch, node.files.store, runs, partition.replica.route.nodes)
     with short_turns():
         return await with_files(node.files, lambda: asyncio.to_thread(rebuild.from_archive, node.files.store))
+
+
+async def _has_sums(node: Node, partition: Partition) -> bool:
+    try:
+        await regain_sums(node, partition)
+    except Exception as error:
+        partition.trouble.note("warming", error)
+        return False
+    return True
 
 
 async def _passes_trial(node: Node, partition: Partition) -> bool:

@@ -316,6 +316,7 @@ class Replication:
             bundle.messages.append(message)
             if isinstance(message, Append):
                 size += sum(len(entry.payload) for entry in message.entries)
+                size += len(message.snapshot.state) if message.snapshot else 0
         self.node.network.send(peer, bundle)
 
     async def _ask(self, partition: Partition, request: MetaRequest) -> None:

@@ -134,10 +134,9 @@ class _Publisher:
         return await self._render(draft) if draft.views else draft.update
 
     async def _send_rendered(self, session: Session, number: int, draft: Draft) -> None:
-        outcome = None
         with _surviving():
-            outcome = await self._render(draft)
-        session.send(Fetched(number, outcome))
+            return session.send(Fetched(number, await self._render(draft)))
+        session.send(Fetched(number, None))
 
     async def _render(self, draft: Draft) -> Update:
         """However many fetches wait, a turn of the loop renders one window, whose keys are limited."""

@@ -10,7 +10,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from itertools import chain
+from typing import Annotated, TypeVar
 from weakref import WeakKeyDictionary
 
 from msgspec import Struct
@@ -24,6 +25,7 @@ from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import between
 from kestrel.counting.shares import Share, overlap
 from kestrel.errors import Damaged, Unavailable
+from kestrel.net.parcels import Parcel, Parcels, collect
 from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
 from kestrel.slowpath.failures import REPORTED, Failure
@@ -47,6 +49,8 @@ BLOCKS_S = 1.0
 """The home has this long to fetch a part's blocks. Once they are published, amended streams wait for them."""
 JOB_TIMEOUT_S = 600.0
 """A call is given up sooner if the stripe gets another leader."""
+PIECE_ROWS = 32_768
+"""A minute's counts travel in pieces of this size, since views can make them too large for a message."""
 _LOOK_EVERY_S = 0.25
 _AMENDED_RUNS = 64
 """For each advertiser. With more, its one range in `Cutover.amended` has to do."""
@@ -80,11 +84,13 @@ class CountShares(Struct, frozen=True):
     start: int
     end: int
     through: int
+    in_pieces: Annotated[bool, levels.NEW] = False
 
 
 class Counted(Struct, frozen=True):
     counts: bytes = b""
     failure: Failure | None = None
+    more: Annotated[Parcel | None, levels.NEW] = None
 
 
 @levels.since_5
@@ -97,9 +103,9 @@ class PartSealed(Struct, frozen=True):
     run: RunRef | None
 
 
-def install(node: Host) -> None:
+def install(node: Host, parcels: Parcels) -> None:
     node.network.handle(RunPart, partial(_run_part, node, WeakKeyDictionary()))
-    node.network.handle(CountShares, partial(_count, node))
+    node.network.handle(CountShares, partial(_count_for_home, node, parcels))
     node.network.handle(SealPart, partial(_seal, node))
 
 
@@ -190,18 +196,20 @@ async def count_striped(
         work[timeline.spread.archiving.keeper_of(share)].append(share)
     joins_any_ids = bool(work and own_ranges(schedule, start, end))
 
-    async def count(keeper: int | None, shares: list[Share]) -> bytes:
+    async def count(keeper: int | None, shares: list[Share]) -> list[bytes]:
         own = [file for file in files if joins_any_ids or any(overlap(file.share, each) for each in shares)]
         request = CountShares(timeline.settings, own, shares, between(schedule, start, end), start, end, through)
+        request = replace(request, in_pieces=timeline.level >= 6)
         if keeper is None or layouts.has_ended(node.view.documents, keeper):
-            reply = await _count(node, request)
+            reply, more = await _count(node, request)
         else:
             reply = await call_stripe(node, timeline, keeper, request, Counted)
+            more = await collect(node.network, reply.more) if reply.more else []
         if reply.failure:
             raise reply.failure.error()
-        return reply.counts
+        return [reply.counts, *more]
 
-    return tuple(filter(None, await all_of(count(*each) for each in work.items())))
+    return tuple(filter(None, chain.from_iterable(await all_of(count(*each) for each in work.items()))))
 
 
 def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
@@ -265,20 +273,28 @@ async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience]
     return PartDone(replace(cutover, files=tuple(files)))
 
 
-async def _count(node: Host, request: CountShares) -> Counted:
+async def _count_for_home(node: Host, parcels: Parcels, request: CountShares) -> Counted:
+    reply, more = await _count(node, request)
+    return replace(reply, more=parcels.hold(more)) if more else reply
+
+
+async def _count(node: Host, request: CountShares) -> tuple[Counted, list[bytes]]:
+    """The reply has the first piece."""
     try:
-        return Counted(await node.workers.run("recount", count_shares, request))
+        first, *more = await node.workers.run("recount", count_shares, request) or [b""]
+        return Counted(first), more
     except REPORTED as error:
-        return Counted(failure=Failure.of(error))
+        return Counted(failure=Failure.of(error)), []
     except Damaged as error:  # The home would take it for damage to its log.
         raise Unavailable(str(error)) from error
 
 
-def count_shares(store: FileStore, job: CountShares) -> bytes:
+def count_shares(store: FileStore, job: CountShares) -> list[bytes]:
     """Stripes take no clicks, so no cap is left to apply."""
     scope = job.start, job.end, job.through, job.shares
     counts = subtotal_archive(store, job.settings, job.files, job.schedule, *scope).counts
-    return packing.pack(counts) if len(counts) else b""
+    tables = packing.slices(counts, PIECE_ROWS) if job.in_pieces and len(counts) > PIECE_ROWS else [counts]
+    return [packing.pack(each) for each in tables if len(each)]
 
 
 async def _seal(node: Host, request: SealPart) -> PartSealed:

@@ -22,7 +22,7 @@ from kestrel.timeline.records import Recounted
 from kestrel.timeline.stripes import Tally
 
 DUTY = "recounting stripes"
-RECORD_ROWS = 32_768
+RECORD_ROWS, RECORD_BYTES = 32_768, 3 << 20
 """Every replica of the home loads a record's rows in one turn of its loop."""
 
 
@@ -78,7 +78,8 @@ def cut_by_hash(
     hashes = np.fromiter(of_names, np.int64).take(names.indices.to_numpy())
     order = hashes.argsort(kind="stable")
     hashes = hashes.take(order)
-    inner = sorted({each for each in hashes[RECORD_ROWS::RECORD_ROWS].tolist() if each > lowest and level >= 6})
+    rows = min(RECORD_ROWS, 1 + len(table) * RECORD_BYTES // max(1, table.nbytes))
+    inner = sorted({each for each in hashes[rows::rows].tolist() if each > lowest and level >= 6})
     cuts = hashes.searchsorted([lowest, *inner, 2**32])
     pieces = (table.take(order[start:end]) for start, end in pairwise(cuts))
     packed = (packing.pack(packing.trim(piece)) if len(piece) else b"" for piece in pieces)

@@ -1,14 +1,17 @@
 """The calls that homes and stripes make to each other."""
 
+from kestrel.net.parcels import Parcels
 from kestrel.slowpath import parts
-from kestrel.stripes import compacting, resizing, warming
+from kestrel.stripes import compacting, lending, resizing, warming
 from kestrel.stripes.host import Host
 from kestrel.stripes.loading import Divider
 from kestrel.stripes.reporting import Reporter
 
 
 def install(node: Host) -> None:
-    parts.install(node)
+    parcels = Parcels(node.name, node.network)
+    parts.install(node, parcels)
+    lending.install(node, parcels)
     warming.install(node)
     resizing.install(node)
     compacting.install(node)

@@ -409,6 +409,8 @@ class Recounted(_Record, frozen=True):
     counts: bytes
     hashed: Annotated[int, levels.NEW] = 0
     """A minute of very many rows takes several records. This is the tally's next `hashed`."""
+    begins_again: Annotated[bool, levels.NEW] = False
+    """It brings no counts. The leader could get the sum from no replica, so all of it is owed."""
 
 
 @levels.since_5

@@ -184,7 +184,7 @@ def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes], ranges: Ra
         succeeded, value = _run(store, job)
         if not succeeded:
             store.discard_output()
-        replies.writelines(wire.pack((succeeded, value)))
+        replies.writelines(wire.pack_reply((succeeded, value)))
         del job, value
         replies.flush()
         store.end_job()

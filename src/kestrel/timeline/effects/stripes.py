@@ -146,7 +146,9 @@ def take_recount(timeline: Prefix, record: records.Recounted) -> bool:
     spread, rest = timeline.spread, Tally(record.tally.since, record.until, record.hashed)
     if record.tally != (spread.pending if record.is_pending else spread.current):
         return False
-    if record.is_pending:
+    if record.begins_again:
+        (recount_pending if record.is_pending else recount_all)(timeline)
+    elif record.is_pending:
         spread.pending = rest
     else:
         spread.current = rest
