@@ -37,7 +37,7 @@ class _FirstLines:
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         if report.failed and (terminal := self._config.pluginmanager.get_plugin("terminalreporter")):
             crash = getattr(report.longrepr, "reprcrash", None)
-            error = (crash.message if crash else report.longreprtext).partition("\n")[0]
+            error = (crash.message if crash else str(report.longrepr)).partition("\n")[0]
             terminal.write_line(f"\nFAILED {report.nodeid} - {error[:500]}")
 
 

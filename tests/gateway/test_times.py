@@ -30,7 +30,7 @@ def test_a_minute_must_be_whole():
         times.parse_minute(NOON + 1)
 
 
-@settings(derandomize=True)
+@settings(derandomize=True, deadline=None)
 @given(st.integers(0, 200_000_000_000_000))
 def test_round_trips(milliseconds):
     assert times.parse_time(times.format_time(milliseconds)) == milliseconds

@@ -67,7 +67,7 @@ if "--name" in sys.orig_argv:
     from kestrel.storage.wal import Wal, log, tail
 
     os.environ["FAILING_NODE"] = sys.orig_argv[sys.orig_argv.index("--name") + 1]
-    Wal.__init__.__defaults__, log.LASTING_S = (64 << 10,), 5.0
+    Wal.__init__.__defaults__, log.LASTING_S = (64 << 10, *Wal.__init__.__defaults__[1:]), 5.0
     tail.CACHE_BYTES = int(os.environ.get("FAILING_CALLS_CACHE", "4096"))
 
 if "FAILING_NODE" in os.environ:
