@@ -180,7 +180,10 @@ class Tally:
     ) -> list[tuple[int, int, list[str]]]: ...
     def export(self, start: int, end: int, /) -> tuple[_Dictionary, _Dictionary, bytes, bytes]:
         """The counts are four columns, or eight if there are second rows."""
-    def digest(self, start: int, end: int, advertiser: bytes = ..., /) -> int:
-        """Except for the campaigns' basic counts, that of rows that were added up is the sum of their digests."""
+    def digest(self, start: int, end: int, advertiser: bytes | None = ..., second: bool = ..., /) -> int:
+        """Except for the campaigns' basic counts, that of rows that were added up is the sum of their digests.
+
+        With `second`, it is level 5's sum of hashes instead: of the second rows, or of the first ones.
+        """
     def forget(self, until: int, /) -> None: ...
     def memory_bytes(self) -> int: ...

@@ -1,6 +1,7 @@
 """The rows of every space in memory, and the rows that an event adds to them."""
 
 from bisect import insort
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import partial
 from operator import attrgetter
@@ -9,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from kestrel.counting import _native, tables
 from kestrel.counting.cells import Cells
@@ -34,6 +36,8 @@ EARNED_BYTES = 64
 PACKED_FOR_A_ROW = 3
 """The shelf packs this many keys for each row that is added. So it keeps ahead, and no call takes long."""
 TABLE_ROWS = 2**16
+DIGESTED_KEYS, _KEYS_FOR_A_WINDOW = 30_000, 300
+"""A slice of `digest_of_level_5`, and what opening a window adds to it."""
 
 
 _Types = list[tuple[bytes, bool, _native.Tally, _native.Tally]]
@@ -350,6 +354,28 @@ class Tallies:
         self._settle(start, end)
         others = sum(weight(space) * tally.digest(start, end) for space, tally in self._each()[1:])
         return (self.campaigns.digest(start, end) + others + self.shelf.digest(start, end)) % 2**63
+
+    def digest_of_level_5(self, start: int, end: int) -> Iterator[int | None]:
+        """As release 0.5.0 has it. That needs the shelved rows added up, so None comes after each slice of those."""
+        sums, work = self._hashes(start, end), 0
+        for view, minute in self.shelf.minutes(start, end):
+            for name, keys in self.shelf.sizes(view, minute).items():
+                sums.subtract(self._hashes(minute, minute + 1, name, view))
+                sums.update(self.copy_window(view, minute, name.decode()).open()._hashes(minute, minute + 1))
+                if (work := work + keys + _KEYS_FOR_A_WINDOW) >= DIGESTED_KEYS:
+                    work = 0
+                    yield None
+        digests = {space: total % 2**64 >> 1 for space, total in sums.items()}
+        basic = digests.pop(CAMPAIGNS)
+        yield (basic + sum(xxh3_64_intdigest(space.prefix, each) for space, each in digests.items() if each)) % 2**63
+
+    def _hashes(self, start: int, end: int, advertiser: bytes | None = None, view: str = "") -> Counter[Space]:
+        """Of every space, or of one view's."""
+        sums = Counter[Space]()
+        for space, tally in self._others.get(view, {}).items() if view else self._each():
+            for each in space, space.second:
+                sums[each] += tally.digest(start, end, advertiser, each.is_second)
+        return sums
 
     def forget(self, until: int) -> None:
         for _, tally in self._each():

@@ -24,6 +24,7 @@ from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Ids, Lookup
 from kestrel.counting.opening import StillOpening
 from kestrel.counting.schedule import between
+from kestrel.counting.tallies import Tallies
 from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
 from kestrel.fastpath.striped_counts import StripedCounts
@@ -152,6 +153,7 @@ class State:
         """The events up to this position are to be archived at once."""
         self.differences = 0
         """How often the two paths have disagreed here. Anything but 0 is a bug."""
+        self._comparing: deque[tuple[Iterator[int | None], int]] = deque()
         self.able = True
         """Whether this node has every version of the definition, and every custom rule, that governs a window."""
         self.able_to_replay = True
@@ -325,6 +327,8 @@ class State:
         Returns the control record that took effect, or which of the events are pending, if any are.
         """
         timeline, marks, unseen = self.timeline, self._marks, []
+        if self._comparing:
+            self._go_on_comparing()
         for entry in entries:
             size, events = (unpacked_size(entry.payload), entry.count) if entry.events else (0, 0)
             marks.append(Mark(entry.last, entry.time, marks[-1].bytes + size, marks[-1].events + events))
@@ -370,8 +374,7 @@ class State:
             if self.fold and exact_until < record.exact_until <= timeline.spread.current.owed_from:
                 hidden = any(each.hides(exact_until, record.exact_until) for each in timeline.absent.values())
                 if not hidden:
-                    agreed = self.fold.digest(exact_until, record.exact_until) == record.digest
-                    self.differences += not agreed
+                    agreed = self._compare(self.fold, exact_until, record)
             self._forget_archived()
             if not agreed:
                 self.feed.disputed = timeline.position
@@ -389,6 +392,23 @@ class State:
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None
         return record
+
+    def _compare(self, fold: Fold, start: int, record: Cutover) -> bool:
+        """Returns whether the two paths are known to agree. For shelved rows, level 5's digest takes many entries."""
+        if record.linear_digest or not (tallies := fold.counter.tallies):
+            digests: Iterator[int | None] = iter([fold.digest(start, record.exact_until)])
+        else:
+            (closed := Tallies()).take(tallies, record.exact_until)
+            digests = closed.digest_of_level_5(start, record.exact_until)
+        self._comparing.appendleft((digests, record.digest))
+        return self._go_on_comparing()
+
+    def _go_on_comparing(self) -> bool:
+        if (digest := next(self._comparing[0][0])) is None:
+            return False
+        agreed = digest == self._comparing.popleft()[1]
+        self.differences += not agreed
+        return agreed
 
     def _forget_archived(self) -> None:
         timeline = self.timeline

@@ -54,6 +54,7 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             files=(),
             entries=partition.log.locate(bounds.after, bounds.through),
             ends_era=bounds.through == timeline.spread.archiving.until,
+            linear_digest=timeline.level >= 6,
         ).with_files(timeline)
         try:
             cutover = await _archive(node, partition, job, patience, unpublished)

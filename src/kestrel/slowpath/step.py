@@ -113,6 +113,7 @@ class Step(Struct, frozen=True):
     """Inherited ids that the fast path had, which spare a new fold their archives."""
     ends_era: Annotated[bool, levels.NEW] = False
     """The next step will have stripes' parts."""
+    linear_digest: Annotated[bool, levels.NEW] = False
 
     @property
     def may_defer(self) -> bool:
@@ -249,9 +250,13 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         unknown = [(each.uncounted_from, each.end) for each in step.absent]
         for minutes in outside(unknown, step.closed_until, close_until):
             files += counted_in(counter.tallies, *minutes).write(store, home, step.schedule)
-        digest = counter.digest(step.closed_until, close_until)
+        closed = step.closed_until, close_until
+        digest = (
+            counter.digest(*closed) if step.linear_digest else [*counter.tallies.digest_of_level_5(*closed)][-1] or 0
+        )
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
     cutover = replace(cutover, amended_runs=runs, held_in_stripes=_held_in_stripe(step, held))
+    cutover = replace(cutover, linear_digest=step.linear_digest)
     return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred), advertisers=advertisers)
 
 

@@ -58,6 +58,8 @@ class Cutover(_Record, frozen=True):
     """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
     held_in_stripes: Annotated[dict[int, tuple[int, int]], levels.SINCE_5] = {}
     """For `Spread.held`."""
+    linear_digest: Annotated[bool, levels.NEW] = False
+    """Otherwise `digest` is a `digest_of_level_5`. The two differ only with added types, sums or views."""
 
 
 class Named(_Record, frozen=True):

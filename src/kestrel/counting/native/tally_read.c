@@ -245,10 +245,25 @@ static uint64_t linear_digest(const Sheet *sheet, const Cell *cell, int64_t minu
     return sum << 1;
 }
 
+/* Up to level 5, each row was hashed whole: as a cell, and as a carry if it had one. A second row was a cell too. */
+static uint64_t row_hash(const Sheet *sheet, const Cell *cell, int64_t minute, bool second) {
+    uint64_t row[COUNTS], any_high = 0;
+    if (second && !sheet_second(sheet, cell, row)) return 0;
+    Carry low = {.key = cell->key}, high = low;
+    for (size_t kind = 0; kind < COUNTS; kind++) {
+        uint64_t count = second ? row[kind] : sheet_count(sheet, cell, kind);
+        low.high[kind] = (uint32_t)count, any_high |= high.high[kind] = (uint32_t)(count >> 32);
+    }
+    uint64_t sum = XXH3_64bits_withSeed(&low, sizeof low, (uint64_t)minute);
+    return any_high ? sum + XXH3_64bits_withSeed(&high, sizeof high, ~(uint64_t)minute) : sum;
+}
+
 PyObject *tally_digest(Tally *self, PyObject *args) {
     long long start, end;
-    PyObject *advertiser = NULL;
-    if (!PyArg_ParseTuple(args, "LL|S", &start, &end, &advertiser)) return NULL;
+    PyObject *advertiser = Py_None;
+    int second = -1;
+    if (!PyArg_ParseTuple(args, "LL|O&p", &start, &end, bytes_or_none, &advertiser, &second)) return NULL;
+    if (advertiser == Py_None) advertiser = NULL;
     uint64_t sum = 0;
     bool is_basic = !self->most_cells && !self->wide;
     FOR_MINUTES(index, &self->minutes, start, end) {
@@ -257,10 +272,11 @@ PyObject *tally_digest(Tally *self, PyObject *args) {
         Cells cells = advertiser ? cells_of(sheet, advertiser, Py_None, NULL) : (Cells){NULL, sheet->cells.count};
         for (uint32_t i = 0; i < cells.count; i++) {
             const Cell *cell = sheet_cell(sheet, advertiser ? cells.numbers[i] : i + 1);
-            if (!cell->window) continue;
+            if (cell->window && second >= 0) sum += row_hash(sheet, cell, item.minute, second);
+            if (!cell->window || second >= 0) continue;
             if (is_basic) sum += XXH3_64bits_withSeed(cell, offsetof(Cell, campaign), (uint64_t)item.minute);
             if (!is_basic || sheet_second(sheet, cell, (uint64_t[COUNTS]){0})) sum += linear_digest(sheet, cell, item.minute);
         }
     }
-    return PyLong_FromUnsignedLongLong(sum >> 1);
+    return PyLong_FromUnsignedLongLong(second >= 0 ? sum : sum >> 1);
 }
