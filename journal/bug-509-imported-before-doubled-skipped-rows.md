@@ -8,7 +8,9 @@
   of another file has the same main fields. The comparison is exact, and no row is skipped without a message.
 - **Other options:** taking every row after the last logged one as new would double a file whose end was left out. Asking the user
   fails because few remember an old flag. Neither was built.
-- **Cost:** one search of the file's minutes. A new event that equals another file's in every compared field is rejected too, and
+- **Cost:** one search of the file's minutes. Sending 500,000 rows of 1,501 advertisers took 6.7 and 8.1 s with it, and 1.8 and
+  2.1 s the next time, on a shared machine.
+  A new event that equals another file's in every compared field is rejected too, and
   needs a file of its own. An ingest token can test guesses about imported events of those times.
 - **Still open:** 0.4.0 also left out rows whose time or campaign had been edited, and those aren't found. Nothing is looked up
   below level 6, or by 0.5.0's loader.
