@@ -40,9 +40,10 @@ builds a fold, is silent for seconds, and is replaced.
 In two runs with about three times as much work as cores, the view was then in force after 16 and 19 s, with no takeover. The longest turns took 142 and 113 ms.
 Beside the second, a partition with one log took 9 s, and had a turn of 149 ms.
 
-## What is left
+## What was left
 
-An order with a `notice` exports the old and the new counts of the open windows in one turn, also on one log.
+An order with a `notice` exported the old and the new counts of all open windows in one turn, also on one log. It now takes one minute
+at a time. See [bug 543](bug-543-views-deposed-a-spread-partitions-leaders.md).
 
 ## Tests
 

@@ -6,6 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.epochs import following
 from kestrel.fastpath import striped_counts
 from kestrel.slowpath import parts
 from kestrel.stripes import merging, recounting, service
@@ -13,6 +15,8 @@ from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS
 from tests.simulator.disasters import kill_all
 from tests.simulator.run import simulate
+from tests.simulator.test_activation import activate
+from tests.simulator.test_hard_times import soon
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene, changing_rules
 
@@ -73,3 +77,24 @@ def test_restarted_replicas_borrow_the_sum_and_count_it_again_only_if_none_has_i
         assert bool(world.oracle.seen["Recounted"]) == at_once and (at_once or left_out)
 
     simulate(SEED, story)
+
+
+def test_a_notice_compares_the_open_windows_one_minute_at_a_time(monkeypatch):
+    compare, minutes = following.comparable_tables, []
+
+    def noting(*tables):
+        minutes.extend(len(each["minute"].unique()) for each in tables)
+        return compare(*tables)
+
+    async def story(world):
+        scene = SpreadScene(world)
+        next_minute = scene.event("b", (scene.minute + 1) * 60_000) | {"publisher": "p2"}
+        await scene.until(next_minute["time"])
+        await scene.sender.send([scene.event("a", world.start_ms), next_minute])
+        activate(world, Epoch(2, Rules(block_publishers=("p2",))), notice="blocked")
+        await soon(lambda: scene.timeline.in_force.number == 2)
+        assert scene.timeline.changed == {2: ("acme",)}
+
+    monkeypatch.setattr(following, "comparable_tables", noting)
+    simulate(SEED, story)
+    assert set(minutes) == {1} and len(minutes) >= 4

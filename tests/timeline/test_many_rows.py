@@ -11,6 +11,7 @@ import pytest
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
 from kestrel.counting.fold import Fold
+from kestrel.counting.subtotal import Subtotal
 from kestrel.counting.tallies import Tallies
 from kestrel.fastpath import striped_counts
 from kestrel.fastpath.rebuild import Rebuild
@@ -149,3 +150,10 @@ def test_a_workers_large_reply_crosses_the_loop_in_parts():
     parts = wire.read(BytesIO(b"".join(wire.pack_reply(reply))))
     assert max(map(len, parts)) == 2**20 and wire.unpack(parts) == reply
     assert type(wire.unpack(parts)[0][0]) is bytes
+
+
+def test_a_recount_of_very_many_rows_crosses_the_loop_in_parts(parts):
+    table, total = packing.unpack(parts[0]), Counter()
+    sent = wire.read(BytesIO(b"".join(wire.pack_reply(Subtotal(table, {}, {})))))
+    list(wire.unpack(sent).add_to(total))
+    assert max(map(len, sent)) < table.nbytes / 8 and total.digest(0, END_OF_TIME) == digest(parts[0])

@@ -3,7 +3,7 @@
 Counts add up, except under the click cap. So the clicks that a cap applies to are handed over one by one.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pickle import PickleBuffer
 from typing import Any, NamedTuple
@@ -50,9 +50,11 @@ class Subtotal(NamedTuple):
     withheld: Withheld
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """A spread partition's own log has only clicks. In one piece, theirs held the receiver's loop for seconds."""
+        """In one piece, many clicks or a view's rows would hold the receiver's loop for seconds."""
+        is_large = len(self.counts) > SLICE_ROWS
+        counts = _in_pieces(map(_decoded, self.counts.to_batches(SLICE_ROWS))) if is_large else self.counts
         clicks = {cap: _in_pieces([table]) for cap, table in self.clicks.items() if len(table)}
-        return _from_pieces, (self.counts, clicks, {terms: _in_pieces(each) for terms, each in self.withheld.items()})
+        return _from_pieces, (counts, clicks, {terms: _in_pieces(each) for terms, each in self.withheld.items()})
 
     def add_to(self, counter: Counter) -> Iterator[None]:
         """Does a slice of the work for each item."""
@@ -73,16 +75,22 @@ class Subtotal(NamedTuple):
 _Pieces = list[tuple[pa.Schema, PickleBuffer]]
 
 
-def _in_pieces(tables: list[pa.Table]) -> _Pieces:
+def _decoded(batch: pa.RecordBatch) -> pa.Table:
+    columns = [each.dictionary_decode() if pa.types.is_dictionary(each.type) else each for each in batch.columns]
+    return pa.table(columns, names=batch.schema.names)
+
+
+def _in_pieces(tables: Iterable[pa.Table]) -> _Pieces:
     batches = (batch for table in tables for batch in table.to_batches(SLICE_ROWS))
     return [(batch.schema, PickleBuffer(batch.serialize().to_pybytes())) for batch in batches]
 
 
-def _from_pieces(counts: pa.Table, clicks: dict[int, _Pieces], withheld: dict[_Terms, _Pieces]) -> Subtotal:
+def _from_pieces(counts: "pa.Table | _Pieces", clicks: dict[int, _Pieces], withheld: dict[_Terms, _Pieces]) -> Subtotal:
     def tables(pieces: _Pieces) -> list[pa.Table]:
         return [pa.table(pa.ipc.read_record_batch(pa.py_buffer(data), schema)) for schema, data in pieces]
 
     joined = {cap: pa.concat_tables(tables(pieces)) for cap, pieces in clicks.items()}
+    counts = pa.concat_tables(tables(counts)) if isinstance(counts, list) else counts
     return Subtotal(counts, joined, {terms: tables(pieces) for terms, pieces in withheld.items()})
 
 

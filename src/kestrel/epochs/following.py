@@ -7,11 +7,13 @@ from __future__ import annotations
 
 import asyncio
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from kestrel.archive.comparable import comparable_tables
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.tallies import differing
 from kestrel.epochs import orders, retention, staging
@@ -66,10 +68,25 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
         return False
     changed: tuple[str, ...] = ()
     if (own := orders.known(node.view, number)) and own.notice:
-        counters = state.fold.counter, state.recount.counter
-        tables = [each.tallies.table(timeline.closed_until, views=False) for each in counters]
-        changed = await asyncio.to_thread(lambda: differing(*comparable_tables(*tables)))
+        fold, recount = state.fold, state.recount
+        changed = await _differing_from(timeline.closed_until, fold.counter, recount.counter)
+        if state.fold is not fold or state.recount is not recount:
+            return True
     return await partition.propose(Enforce(number, changed, needs_lists=True))
+
+
+async def _differing_from(start: int, old: Counter, new: Counter) -> tuple[str, ...]:
+    """The loop copies one minute of both counters at a time."""
+
+    def compare(*tables: pa.Table) -> tuple[str, ...]:
+        return differing(*comparable_tables(*tables))
+
+    advertisers: set[str] = set()
+    for minute, _, _ in old.changed(among=[]):
+        if minute >= start:
+            tables = [each.tallies.table(minute, minute + 1, views=False) for each in (old, new)]
+            advertisers.update(await asyncio.to_thread(compare, *tables))
+    return tuple(sorted(advertisers))
 
 
 async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch:
