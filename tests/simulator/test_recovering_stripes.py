@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -9,16 +10,20 @@ import pytest
 
 from kestrel.control import api
 from kestrel.control.messages import AskHoldings
+from kestrel.errors import Unreachable
 from kestrel.log.messages import Fitness
 from kestrel.timeline.records import Cutover
 from kestrel.times import format_time
+from tests.simulator import stripes
 from tests.simulator.disasters import images_of, kill_all, restart_on
-from tests.simulator.process import Process
+from tests.simulator.going_back import go_back
+from tests.simulator.process import Network, Process
 from tests.simulator.run import simulate
 from tests.simulator.test_home_goes_back import keep_the_window_open
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
-from tests.simulator.test_unpublished import until
+from tests.simulator.test_unpublished import move, until
+from tests.simulator.world import World
 
 
 def home_of(scene):
@@ -98,3 +103,86 @@ def test_an_old_order_to_trust_disks_breaks_no_stripes_after_a_later_crash():
         assert [each.number for each in scene.timeline.spread.stripes] == before
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize("level", [5, 6])
+def test_a_home_that_goes_back_to_before_a_resize_recovers_at_any_level(level):
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.send("before")
+        await asyncio.sleep(0.5)
+        old = images_of(world, scene.number)
+        await scene.spread(2)
+        async with home_of(scene).stepping:
+            await scene.send(*"abcd")
+            await scene.trust_disks(scene.number, old)
+        assert (await scene.window())[2] == 5 and scene.timeline.level == level
+        await scene.send("before", *"abcde")
+        await scene.until(scene.closes_at + 47_000)
+        await scene.end_with(6)
+
+    with patch("tests.simulator.run.World", partial(World, level=level)):
+        simulate(SEED, story)
+
+
+def test_restarted_stripes_that_are_ahead_of_their_home_get_their_folds():
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(2)
+        old = images_of(world, scene.number)
+        await scene.send(*"abcd")
+        await scene.window()
+        await home_of(scene).archive_all_written()
+        async with home_of(scene).stepping:
+            await scene.send(*"efgh")
+            await scene.trust_disks(scene.number, old)
+        await scene.send("i")
+        assert (await scene.window())[2] == 5
+
+    simulate(SEED, story)
+
+
+def test_one_log_takes_the_impressions_while_broken_stripes_cannot_be_replaced():
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(2)
+        with patch.object(stripes, "place", lambda world: None):
+            for names in "abc", "def":  # The second order finds stripes that are planned, and were never placed.
+                old = images_of(world, scene.number)
+                await scene.send(names[0])
+                await go_back(world, scene.number, old, restarts_nodes=True)
+                await until(lambda: scene._is_led() and not scene.timeline.spread.stripes)
+                await asyncio.sleep(3)
+                async with asyncio.timeout(10):
+                    await scene.send(*names)
+        stripes.place(world)
+        await scene.spread(2)
+        assert (await scene.window())[2] == 6
+
+    simulate(SEED, story)
+
+
+def test_a_cut_link_between_a_home_and_a_stripe_moves_a_leader():
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(1)
+        await asyncio.sleep(5)
+        first, second, third = world.plans[scene.number].nodes
+        await move(world, scene.timeline.spread.stripes[0].number, (second, first, third))
+        await scene.send("a")
+        world.cuts |= {(first, second), (second, first)}
+        async with asyncio.timeout(15):
+            assert (await scene.window())[2] == 1
+
+    async def refusing(network, node, *arguments, **options):
+        if (network.name, node) in network.world.cuts:
+            raise Unreachable(f"no connection to {node}")
+        return await call(network, node, *arguments, **options)
+
+    call, name = Network.call, property(lambda network: network.process.name)
+    with patch.multiple(Network, call=refusing, name=name, create=True):
+        simulate(SEED, story)

@@ -1,4 +1,4 @@
-"""A gateway tells a leader that it can't connect to, through another replica. Replicas only judge their own links."""
+"""A gateway or a home tells a leader that it can't connect to, through another replica."""
 
 from __future__ import annotations
 
@@ -31,7 +31,7 @@ class Knock(Struct, frozen=True):
     partition: int
     node: str
     complainant: str = ""
-    """The gateway that has lately been unable to connect to that node, while both other replicas could."""
+    """The node that has lately been unable to connect to that one, while the other replicas could."""
 
 
 async def complain(network: Network, route: Callable[[], Route], node: str) -> None:
@@ -40,7 +40,7 @@ async def complain(network: Network, route: Callable[[], Route], node: str) -> N
     while node in (current := route()).nodes:
         knock = Knock(current.partition, node, network.name if rounds >= ROUNDS_OF_DOUBT else "")
         try:
-            for other in set(current.nodes) - {node}:
+            for other in set(current.nodes) - {node, network.name}:
                 await network.call(other, knock, bool, 2 * ASK_S)
         except KestrelError:
             return

@@ -108,6 +108,12 @@ class ClusterView:
         if self._take_route(route):
             self._notify()
 
+    def learn_tenure(self, tenure: CoordinatorTerm) -> None:
+        """The same for the coordinator."""
+        if self.tenure is None or self.tenure.term < tenure.term:
+            self.tenure, self.directory.coordinator = tenure, tenure.holder
+            self._notify()
+
     async def resolve(self, name: str) -> str:
         """A node's "host:port". Raises `Unreachable`."""
         return (self.me if name == self.me.name else await self.directory.find(name)).address
@@ -136,7 +142,12 @@ class ClusterView:
 
     def open_routes(self) -> dict[int, Route]:
         """The logs that take events. A planned stripe serves nothing yet, so no health depends on it."""
-        return {number: route for number, route in self.routes.items() if number not in self.layout(number).planned}
+        return {number: route for number, route in self.routes.items() if not self._is_only_planned(number)}
+
+    def _is_only_planned(self, number: int) -> bool:
+        """A home that has lost records may have opened its planned stripes in those, and so has to wait for them."""
+        layout, home = self.layout(number), self.routes.get(home_of(number))
+        return number in layout.planned and not (home and home.loss and layout.version < home.loss.accepted_resume)
 
     def has_ended(self, log: int) -> bool:
         return self.layout(log).has_ended(log)

@@ -17,7 +17,7 @@ import tzdata  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
 from kestrel.cluster.config import NodeConfig
-from kestrel.cluster.records import Member
+from kestrel.cluster.records import CoordinatorTerm, Member
 from kestrel.cluster.reports import NodeReport
 from kestrel.cluster.view import ClusterView
 from kestrel.control import election
@@ -30,6 +30,7 @@ from kestrel.control.messages import (
     AskHomes,
     AskMember,
     AskStatus,
+    AskTenure,
     CheckedIn,
     CheckIn,
     Executors,
@@ -40,7 +41,7 @@ from kestrel.control.messages import (
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
 from kestrel.control.speed import STEAL_EVERY_S, Speedometer
 from kestrel.control.status import Status
-from kestrel.errors import Unavailable
+from kestrel.errors import KestrelError, Unavailable
 from kestrel.log.route import Route
 from kestrel.net.rpc import Network
 from kestrel.times import until_tick
@@ -105,6 +106,7 @@ class Control:
         self._view.directory.ask_coordinator = self._ask_member
         network = node.network
         network.handle(AskCheckIn, self._answer_check_in)
+        network.handle(AskTenure, self._tell_tenure)
         network.handle(CheckIn, self._as_coordinator(Coordinator.check_in))
         network.handle(AskHealth, self._as_coordinator(Coordinator.health))
         network.handle(AskHomes, self._as_coordinator(Coordinator.homes))
@@ -124,6 +126,7 @@ class Control:
             tasks.create_task(self._serve_terms())
             tasks.create_task(self._measure_usage())
             tasks.create_task(self._watch_host())
+            tasks.create_task(self._follow_deputies())
             await self._keep_in_touch()
 
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
@@ -236,7 +239,7 @@ class Control:
                 challenge_at, rebuffs = None, 0
 
     async def _check_in(self) -> float | None:
-        """Returns when to check in again, or None if the coordinator did not answer."""
+        """Returns when to check in again, or None if the coordinator did not answer, or should be replaced."""
         try:
             reply = await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())
         except Unavailable as error:
@@ -247,7 +250,22 @@ class Control:
         self._missed = 0
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
-        return reply.next_in_s
+        return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s
+
+    async def _follow_deputies(self) -> None:
+        """A node without the metadata store would not hear of a new coordinator, even if it was the old one."""
+        while True:
+            await asyncio.sleep(until_tick(_ASK_S))
+            if self._view.meta.problem and (tenure := self._view.tenure) and (self.coordinator or self._missed):
+                for name in tenure.holder.name, *tenure.deputies:
+                    with contextlib.suppress(KestrelError):  # Earlier releases don't know the question.
+                        told = await self._node.network.call(name, AskTenure(), CoordinatorTerm, _ASK_S)
+                        self._view.learn_tenure(told)
+
+    async def _tell_tenure(self, _: AskTenure) -> CoordinatorTerm:
+        if self._view.tenure is None:
+            raise Unavailable("the cluster has no coordinator yet")
+        return self._view.tenure
 
     def _my_check_in(self) -> CheckIn:
         report = replace(

@@ -55,6 +55,8 @@ REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
 SLOW_HANDICAP, SLOW_REST_S = 1.5, 4.0
 """It is shorter while the leader's machine is this slow, since nearly every request waits for that."""
+WITHOUT_STORE_S = 5.0
+"""After so long without the metadata store, it lets a node that has the store take over."""
 _STRAGGLERS_S = 60.0
 _BALANCE_EVERY_S = 1.0
 _WEIGHED_AT_ONCE = 12
@@ -85,9 +87,13 @@ class Coordinator:
         self._moved_at: dict[int, float] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
-        self._began = self._balanced_at = time.monotonic()
+        self._began = self._balanced_at = self._had_store_at = time.monotonic()
         self._finder: HomeFinder | None = None
         self._writes_s: deque[float] = deque(maxlen=_TIMED_WRITES)
+
+    @property
+    def lacks_store(self) -> bool:
+        return bool(self._view.meta.problem) and time.monotonic() > self._had_store_at + WITHOUT_STORE_S
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -114,7 +120,7 @@ class Coordinator:
             self._wake.set()
         self._view.learn_revoked(message.revoked)
         agreed = message.revocations == self._view.revocations
-        return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked))
+        return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked), self.lacks_store)
 
     def member(self, name: str) -> Member | None:
         record = self.roster.records.get(name)
@@ -208,6 +214,8 @@ class Coordinator:
             if (stalled_s := now - slept_at - tick_s) > _STALL_S:
                 self.roster.excuse(stalled_s, now)
             self.roster.review(now)
+            if not self._view.meta.problem:
+                self._had_store_at = now
             self._measure_loads(tick_s)
             self._finder = None
             self._wake.set()

@@ -1,9 +1,10 @@
 """What nodes and the coordinator say to each other."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.cluster.records import Member
 from kestrel.cluster.reports import NodeReport
 from kestrel.topics import topic
@@ -30,6 +31,14 @@ class CheckedIn(Struct, frozen=True, gc=False):
     next_in_s: float
     revoked: frozenset[str] | None = None
     """All that the coordinator knows of, if the digests differ."""
+    lacks_store: Annotated[bool, levels.NEW] = False
+    """It has been unable to use the metadata store for a while. Sent at any level, since earlier releases ignore it."""
+
+
+@levels.new
+@topic(0x3F8A61C4)
+class AskTenure(Struct, frozen=True):
+    """Answered by any node with the newest `CoordinatorTerm` that it knows."""
 
 
 @topic(0x01E3B523)

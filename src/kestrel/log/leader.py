@@ -266,8 +266,8 @@ class Leader:
         elif len(voting) == 2:
             heirs = [node for node in wanted if node in ready and ready[node].fitness <= replica.fitness]
             heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
-        else:
-            heirs = []
+        else:  # Commits would still need this node, so only a defect is worth a handover.
+            heirs = [node for node, peer in ready.items() if replica.has_defect and peer.fitness < replica.fitness]
         if heirs:
             self._successor, self._handing_over = heirs[0], now.monotonic
             # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.

@@ -71,6 +71,8 @@ class Replica:
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
         """Set by the host."""
+        self.has_defect = False
+        """Set by the host: it fails as a leader, and would do no harm as a follower."""
         self.eligible = True
         """Set by the host: this node is able to lead."""
         self.grace_s = 0.0

@@ -41,7 +41,7 @@ from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
-from kestrel.timeline.stripes import Barrier, is_stripe
+from kestrel.timeline.stripes import Barrier, Stripe, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
@@ -162,7 +162,14 @@ class Partition:
     @property
     def has_unheard_survivors(self) -> bool:
         """Whether some of its stripes are from before that loss, and no round has yet found them broken."""
-        return any(each.planned < self.lost_until and not each.broken for each, *_ in self.timeline.spread.seats())
+        return any(self.is_survivor(each) and not each.broken for each, *_ in self.timeline.spread.seats())
+
+    def is_survivor(self, stripe: Stripe) -> bool:
+        """One whose plan was lost too is planned again, and then only the published layout shows its age."""
+        if not self.lost_until or stripe.planned < self.lost_until:
+            return bool(self.lost_until)
+        published = layouts.read(self.node.view.documents, self.number)
+        return published.version < self.lost_until and any(stripe.number in each for each in published.sets)
 
     @property
     def warming_s(self) -> float:
@@ -369,7 +376,7 @@ class Partition:
             self.state.review_if_unable()
         self._manage_fold(now, behind)
         fitness_before, replica.fitness = replica.fitness, self._fitness(now)
-        leader = replica.leader
+        leader, replica.has_defect = replica.leader, now.monotonic < self._defect[1]
         if leader and not self._serving and self.fold and not leader.stalled and self._may_serve():
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
             self._served_through = replica.route.term, 0

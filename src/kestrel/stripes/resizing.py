@@ -18,7 +18,7 @@ from kestrel.slowpath.parts import all_of
 from kestrel.stripes import survivors
 from kestrel.stripes.host import Host
 from kestrel.stripes.inheriting import Inheritance
-from kestrel.timeline.records import Drained, Opened, Planned, Reclaimed, Unplanned
+from kestrel.timeline.records import Drained, Opened, Planned, Unplanned
 from kestrel.timeline.stripes import MOST_STRIPES, Resize, stripe_number
 from kestrel.timeline.timeline import Timeline
 
@@ -27,6 +27,9 @@ logger = logging.getLogger(__name__)
 DUTY, PUBLISHING = "resizing", "publishing the layout"
 WARMING_S = 120.0
 """Planned stripes that are not ready by then are replaced. The next ones get twice as long."""
+REPLACING_S = 10.0
+"""Broken stripes refuse impressions. If no new ones are ready by then, the partition's own log takes over until some
+are. New stripes need three machines, and that log needs only two."""
 CLAIM_S = 30.0
 """For how long `make_room_for` keeps a partition on one log."""
 SHORT_STEP_S, PROGRESS = 0.3, 0.7
@@ -56,6 +59,7 @@ class Resizer:
         self._inheritance: Inheritance | None = None
         self._awaited: tuple[Resize | None, float] = None, 0.0
         self._patience_s = WARMING_S
+        self._broken_since = math.inf
 
     async def work(self, node: Host, partition: Partition) -> bool:
         """A duty."""
@@ -64,11 +68,11 @@ class Resizer:
         if timeline.level < 5:
             return False
         if forgotten := survivors.forgotten(partition, layouts.read(node.view.documents, partition.number)):
-            if not (plan and plan.draining and plan.stripes == forgotten):
-                return await partition.propose(Reclaimed(forgotten, partition.lost_until - 1))
-            return await _open(partition, plan)
-        wanted = _wanted(node, partition)
+            if not (plan and plan.stripes == forgotten):
+                return await partition.propose(Planned(forgotten))
+            return await (_open(partition, plan) if plan.draining else partition.propose(Drained(plan.position)))
         is_broken = any(stripe.broken for stripe in spread.stripes)
+        wanted = 0 if self._falls_back(partition, is_broken) else _wanted(node, partition)
         if wanted == len(spread.stripes) and not is_broken and not spread.is_draining:
             if plan:
                 return await partition.propose(Unplanned())
@@ -83,6 +87,7 @@ class Resizer:
             or any(layouts.has_ended(node.view.documents, each) for each in plan.stripes)
             or (len(plan.stripes) != wanted and not (plan.draining and wanted))
         ):
+            wanted = 0 if spread.is_draining else wanted
             used = max(spread.serials, (await _stored(node, partition))[0].serials) if wanted else 0
             numbers = (stripe_number(partition.number, used + 1 + index) for index in range(wanted))
             logger.info("partition %d: planning a resize to %d logs", partition.number, wanted or 1)
@@ -111,6 +116,11 @@ class Resizer:
         has_drained = is_due and await partition.propose(Drained(plan.position))
         self._inheritance = inheritance
         return has_drained
+
+    def _falls_back(self, partition: Partition, is_broken: bool) -> bool:
+        now = partition.node.now().monotonic
+        self._broken_since = min(self._broken_since, now) if is_broken else math.inf
+        return now > self._broken_since + REPLACING_S and not partition.timeline.spread.is_draining
 
     def _is_overdue(self, partition: Partition, plan: Resize) -> bool:
         """A planned stripe that has lost its quorum would never be ready, and holds nothing that is worth repairing."""

@@ -4,13 +4,15 @@ They may have followed barriers and steps that the home has forgotten. So each i
 it still holds is archived, and it is replaced. See `journal/bug-391-home-goes-back-before-a-resize.md`.
 """
 
+from msgspec.structs import replace
+
 from kestrel.cluster.layouts import Layout
 from kestrel.partition.partition import Partition
-from kestrel.timeline.stripes import Stripe
+from kestrel.timeline.stripes import Stripe, stripe_number
 
 
 def is_survivor(home: Partition, stripe: Stripe) -> bool:
-    return stripe.planned < home.lost_until
+    return home.is_survivor(stripe)
 
 
 def is_unsound(home: Partition, stripe: Stripe) -> bool:
@@ -23,8 +25,10 @@ def forgotten(home: Partition, published: Layout) -> tuple[int, ...]:
     if published.version >= home.lost_until:
         return ()
     spread = home.timeline.spread
-    opened = {stripe.number for stripe in (*(seat.stripe for seat in spread.seats()), *spread.ended)}
-    return next((each for each in published.sets if each and each[0] not in opened), ())
+    planned, last = spread.resize.stripes if spread.resize else (), stripe_number(home.number, spread.serials)
+    if not (published.draining or home.node.view.routes.keys() & published.planned):  # They were never placed.
+        published = replace(published, planned=())
+    return next((each for each in published.sets if each and (each == planned or each[0] > last)), ())
 
 
 def are_accounted_for(home: Partition, published: Layout) -> bool:
