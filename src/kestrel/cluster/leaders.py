@@ -112,9 +112,12 @@ class Leaders:
                 call.cancel()
 
     def doubt(self, partition: int) -> None:
-        """Asks the replicas who leads, in case this node's watch on the metadata store is behind or cut off."""
+        """Asks the replicas who leads, in case this node's watch on the metadata store is behind or cut off.
+
+        For a stripe that it has never heard of, it asks the replicas of the home.
+        """
         now = time.monotonic()
-        route = self._view.routes.get(partition)
+        route = self._view.routes.get(partition) or self._view.routes.get(home_of(partition))
         if route is None or now < self._ask_at.get(partition, 0.0):
             return
         self._ask_at[partition] = now + _ASK_EVERY_S

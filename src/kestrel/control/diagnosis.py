@@ -139,7 +139,7 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
 def _with_stripes(home: PartitionStatus, layout: Layout, logs: dict[int, PartitionStatus]) -> PartitionStatus:
     """The partition is "unavailable" only if its own log is, since `trust-disks` goes by that."""
     stripes = [logs[each] for each in layout.stripes if each in logs]
-    retiring = [logs[each] for numbers in layout.retiring for each in numbers if each in logs]
+    retiring = [logs[each] for numbers in (*layout.retiring, layout.planned) for each in numbers if each in logs]
     is_weak = home.leader and any(each.state in ("degraded", "unavailable") for each in stripes + retiring)
     return replace(
         home,

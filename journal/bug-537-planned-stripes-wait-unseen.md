@@ -1,0 +1,15 @@
+# Bug 537: after a power cut in a resize, planned stripes waited unseen
+
+**Found by** a model that wrote none of the code. No impression was saved for 70 s, status named no cause, and `trust-disks --all` found nothing to do.
+
+**Cause.** Status left out planned stripes, since nothing depends on them. That is false after an accepted loss: the home may have opened them in its lost records, and has to hear from them.
+
+**Fix.** From such a loss until the next layout, they count as open logs (`ClusterView.open_routes`). Status lists them as `retiring`, and `trust-disks`, `cluster wait` and `/readyz` see them.
+
+**Wrong guess.** I expected [the return to one log](bug-535-two-machines-refuse-impressions.md) to cover this too. It does only if the home itself has lost nothing.
+
+**Rejected.** Letting the home's order cover them. They may hold saved events, so an operator should see what is at stake.
+
+**Cost.** They show only once the home has gone on, so the order may have to be given twice.
+
+**Test.** `tests/control/test_planned_stripes.py`.
