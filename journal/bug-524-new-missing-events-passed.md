@@ -15,3 +15,7 @@ Late events, rules, another summed field, moved prices and accepted losses all c
 request.
 
 **Test.** `tests/measures/test_replayed_sums.py`
+
+**Still open.** A model that tested the fix blocked one accepted event, and sent one new one. Counts and amount then stay as billed, so there is no adjustment, and nothing asks.
+Consent is stored only as an adjustment's lines. So a fix needs a line that changes nothing, which the check of invoices would call a difference, also on older nodes.
+It needs level 6, and has not been built. `tests/known_bugs/test_524_as_many_missing_events.py` shows it.
