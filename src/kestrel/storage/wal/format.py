@@ -3,7 +3,9 @@
 import re
 import secrets
 import struct
+from bisect import bisect_right
 from enum import IntEnum
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,7 +21,7 @@ MARK_NAME = "synced"
 TORN_NAME = "torn"
 """An empty file, which stands in for `Head.torn` from before a cut until the heads are durable."""
 
-_FIELDS = struct.Struct("<4sBBxxIIQQQQqQ")
+_FIELDS = struct.Struct("<4sBB?xIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 _MARK = struct.Struct("<4sBxxxQQ")
@@ -48,6 +50,8 @@ class Segment(Struct, eq=False, gc=False):
     """How many of its entries some log still holds."""
     direct: bool = False
     """This process writes it past the page cache. Readers must bypass the cache too, or they could fill it wrongly."""
+    live_bytes: int = 0
+    """The size of the entries that some log still holds, apart from remnants."""
 
     @classmethod
     def new(cls, number: int, direct: bool = False) -> "Segment":
@@ -73,6 +77,7 @@ class Slot(Struct, eq=False, gc=False):
     offset: int
     size: int
     entry: Entry | None = None
+    carried: bool = False
 
 
 class Head(Struct):
@@ -106,6 +111,9 @@ class Head(Struct):
     @property
     def base(self) -> int:
         return self.snapshot.base if self.snapshot else 0
+
+    def run_at(self, position: int) -> int:
+        return self.runs[bisect_right(self.runs, position, key=itemgetter(0)) - 1][1]
 
     def damage(self, held: int | None) -> None:
         """What an earlier damage took stays missing too."""
@@ -142,6 +150,8 @@ class Frame(NamedTuple):
     records: int
     time: int
     body: memoryview
+    carried: bool
+    """It is a copy of an older entry, so its place says nothing about where its log ended then."""
 
     @property
     def size(self) -> int:
@@ -149,11 +159,17 @@ class Frame(NamedTuple):
 
 
 def pack_header(
-    segment: Segment, kind: Kind, partition: int, durable: int, body: bytes | memoryview, *entry_fields: int
+    segment: Segment,
+    kind: Kind,
+    partition: int,
+    durable: int,
+    body: bytes | memoryview,
+    *entry_fields: int,
+    carried: bool = False,
 ) -> bytes:
     """For a frame at the segment's end. `entry_fields` are an entry's run, position, count and time."""
-    entry_fields = entry_fields or (0, 0, 0, 0)
-    fields = _FIELDS.pack(MAGIC, VERSION, kind, partition, len(body), durable, *entry_fields, xxh3_64_intdigest(body))
+    entry_fields, checksum = entry_fields or (0, 0, 0, 0), xxh3_64_intdigest(body)
+    fields = _FIELDS.pack(MAGIC, VERSION, kind, carried, partition, len(body), durable, *entry_fields, checksum)
     return fields + _CHECKSUM.pack(xxh3_64_intdigest(fields, segment.salt ^ segment.size))
 
 
@@ -163,13 +179,14 @@ def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
         return None
     if _CHECKSUM.unpack_from(data, _FIELDS.size)[0] != xxh3_64_intdigest(data[: _FIELDS.size], salt ^ offset):
         return None
-    _, version, kind, partition, length, durable, run, position, count, time, checksum = _FIELDS.unpack_from(data)
+    fields = _FIELDS.unpack_from(data)
+    _, version, kind, carried, partition, length, durable, run, position, count, time, checksum = fields
     if version != VERSION:
         raise UnknownFormat(f"log format {version} is unknown to this release; upgrade the node")
     body = data[HEADER_BYTES : HEADER_BYTES + length]
     if len(body) != length or xxh3_64_intdigest(body) != checksum:
         return None
-    return Frame(kind, partition, durable, run, position, count, time, body)
+    return Frame(kind, partition, durable, run, position, count, time, body, carried)
 
 
 def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:

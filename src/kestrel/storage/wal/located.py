@@ -23,8 +23,11 @@ class Extent(Struct, frozen=True):
     """(offset, size)"""
 
 
-class Located(Struct, frozen=True):
-    """Where a range of entries lies. Written bytes never change, so it reads the same entries or fails."""
+class Located(Struct, frozen=True, weakref=True):
+    """Where a range of entries lies. Written bytes never change, so it reads the same entries or fails.
+
+    Keep it while a worker reads a copy of it. If its entries are carried forward, their old files then stay a while.
+    """
 
     directory: str = ""
     extents: list[Extent] = []

@@ -2,11 +2,13 @@
 
 import contextlib
 import time
+import weakref
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -24,6 +26,18 @@ LASTING_S = 30.0
 """Entries that can't be read for this long are set aside like damaged ones, so that the replica fetches them."""
 _SALVAGE_BYTES = 16 << 20
 """For one call, which holds the loop. A takeover repeats it."""
+LENT_S = 120.0
+"""How long a `Located` keeps its files at most. One that a failed job has left in a traceback may live for hours."""
+
+
+class _Loan(NamedTuple):
+    first: int
+    until: float
+    reference: weakref.ref[Located]
+
+    def extents(self) -> list[Extent]:
+        located = self.reference()
+        return located.extents if located and time.monotonic() < self.until else []
 
 
 class PartitionLog:
@@ -56,9 +70,11 @@ class PartitionLog:
         self._remnant: dict[int, list[Slot]] = {}
         self._unreadable_since: dict[int, float] = {}
         """By the first position of a read that has failed ever since."""
+        self._lent: list[_Loan] = []
         self._keep_remnant(remnant)
         for slot in slots:
             slot.segment.entries += 1
+            slot.segment.live_bytes += slot.size
         self.write_head()
 
     @property
@@ -145,7 +161,7 @@ class PartitionLog:
         if len(cached) == end - start:
             return cached
         try:
-            entries = [*read_located(self._locate(slots[start : end - len(cached)])), *cached]
+            entries = [*read_located(self.locate_slots(slots[start : end - len(cached)])), *cached]
         except Unreadable as error:
             if disk.blames_file(error.__cause__):
                 self._unreadable_since.setdefault(position, time.monotonic())
@@ -159,7 +175,7 @@ class PartitionLog:
         """As they are now, for another thread, which reads only those from disk that have left memory."""
         slots = self._slots[bisect_right(self._slots, position, key=_position) :]
         cached = [slot.entry for slot in slots if slot.entry is not None]
-        return chain(read_located(self._locate(slots[: len(slots) - len(cached)])), cached)
+        return chain(read_located(self.locate_slots(slots[: len(slots) - len(cached)])), cached)
 
     def snapshot(self) -> Snapshot | None:
         return self.head.snapshot
@@ -175,7 +191,49 @@ class PartitionLog:
 
     def locate(self, after: int, through: int) -> Located:
         """The entries that hold the positions (after, through], for `read_located`."""
-        return self._locate(self._slots[self._index_after(after) : self._index_after(through)])
+        return self.locate_slots(self._slots[self._index_after(after) : self._index_after(through)])
+
+    def locate_slots(self, slots: list[Slot]) -> Located:
+        written = bisect_left(slots, True, key=lambda slot: not self._tail.is_written(slot))
+        extents = [
+            Extent(replace(segment), [(slot.offset, slot.size) for slot in group])
+            for segment, group in groupby(slots[:written], attrgetter("segment"))
+        ]
+        entries = (slot.entry for slot in slots[written:] if slot.entry is not None)
+        unwritten = [(e.position, e.count, e.time, e.events, bytes(e.payload)) for e in entries]
+        located = Located(str(self._directory), extents, unwritten)
+        if extents:
+            self._lent = [loan for loan in self._lent if loan.extents()]
+            self._lent.append(_Loan(slots[0].position, time.monotonic() + LENT_S, weakref.ref(located)))
+        return located
+
+    def slots(self) -> list[Slot]:
+        return list(self._slots)
+
+    @contextlib.contextmanager
+    def carrying(self, entries: Iterable[tuple[Slot, Entry]]) -> Iterator[Callable[[], bool]]:
+        """Writes them again, and tells whether the copies are durable. Those that are then replace the originals."""
+        copies = {
+            slot: self._tail.add_copy(self.partition, self.head.run_at(slot.position), entry)
+            for slot, entry in entries
+            if self._holds(slot)
+        }
+        try:
+            yield lambda: all(map(self._tail.is_written, copies.values()))
+        finally:
+            for slot, copy in copies.items():
+                if self._holds(slot) and self._tail.is_written(copy):
+                    slot.segment.entries -= 1
+                    slot.segment.live_bytes -= slot.size
+                    slot.segment, slot.offset, slot.carried = copy.segment, copy.offset, True
+                    slot.segment.live_bytes += slot.size
+                else:
+                    copy.segment.entries -= 1
+
+    def is_read_in(self, segment: Segment) -> bool:
+        """Whether a reader was sent to that file for entries that the log still holds."""
+        loans = (loan for loan in self._lent if self.base < loan.first <= self.last)
+        return any(extent.segment.number == segment.number for loan in loans for extent in loan.extents())
 
     def boundary(self, after: int, max_bytes: int) -> int:
         """The last position of the entries after `after` that fit in `max_bytes`, or of the first if none does."""
@@ -192,7 +250,7 @@ class PartitionLog:
         intact, is_lasting = self.base, any(map(self._is_lasting, self._unreadable_since))
         self._unreadable_since.clear()
         try:
-            for entry in read_located(self._locate(self._slots)):
+            for entry in read_located(self.locate_slots(self._slots)):
                 intact = entry.last
         except (Damaged, Unreadable) as error:
             if isinstance(error, Unreadable) and not (is_lasting and disk.blames_file(error.__cause__)):
@@ -254,6 +312,10 @@ class PartitionLog:
         if run == self.run:
             self._synced = last
 
+    def _holds(self, slot: Slot) -> bool:
+        index = bisect_left(self._slots, slot.position, key=_position)
+        return index < len(self._slots) and self._slots[index] is slot
+
     def _is_lasting(self, position: int) -> bool:
         return time.monotonic() - self._unreadable_since[position] >= LASTING_S
 
@@ -273,7 +335,7 @@ class PartitionLog:
         """The entry after `last`, unless it is damaged or gone."""
         for slot in self._remnant.get(self.last + 1, ()):
             with contextlib.suppress(Damaged):
-                for entry in read_located(self._locate([slot])):
+                for entry in read_located(self.locate_slots([slot])):
                     return entry
         return None
 
@@ -292,15 +354,6 @@ class PartitionLog:
         for slot in self._slots[start:end]:
             slot.entry = None
             slot.segment.entries -= 1
+            slot.segment.live_bytes -= slot.size
             self.unarchived_bytes -= slot.size
         del self._slots[start:end]
-
-    def _locate(self, slots: list[Slot]) -> Located:
-        written = bisect_left(slots, True, key=lambda slot: not self._tail.is_written(slot))
-        extents = [
-            Extent(replace(segment), [(slot.offset, slot.size) for slot in group])
-            for segment, group in groupby(slots[:written], attrgetter("segment"))
-        ]
-        entries = (slot.entry for slot in slots[written:] if slot.entry is not None)
-        unwritten = [(e.position, e.count, e.time, e.events, bytes(e.payload)) for e in entries]
-        return Located(str(self._directory), extents, unwritten)

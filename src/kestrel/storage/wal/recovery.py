@@ -2,7 +2,6 @@
 
 import logging
 import os
-from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -88,7 +87,7 @@ def last_positions_in(path: Path) -> dict[int, int]:
                 if frame.kind == Kind.HEAD:
                     heads[frame.partition] = msgspec.msgpack.decode(frame.body, type=Head)
                     before = heads[frame.partition].last
-                if frame.kind != Kind.MANIFEST:
+                if frame.kind != Kind.MANIFEST and not frame.carried:
                     bounds[frame.partition] = min(before, bounds.get(frame.partition, before))
     except (UnreadableLog, OSError):
         return {}
@@ -149,7 +148,7 @@ class _Findings:
                 self._manifest_number = segment.number
             else:
                 last = frame.position + frame.records - 1
-                slot = Slot(frame.position, last, frame.time, segment, offset, frame.size)
+                slot = Slot(frame.position, last, frame.time, segment, offset, frame.size, carried=frame.carried)
                 self._slots[frame.partition][frame.run, frame.position] = slot
 
     def partitions(self) -> list[int]:
@@ -167,8 +166,10 @@ class _Findings:
     def _end_before(self, damage: Place | None, partition: int) -> int | None:
         """Where the log ended, if a frame that was written after all that is lost says so."""
         place, head = self._heads[partition]
-        frames = [((slot.segment.number, slot.offset), slot.last) for slot in self._slots[partition].values()]
-        place, end = max([(place, head.last), *frames])
+        slots = {(slot.segment.number, slot.offset): slot for slot in self._slots[partition].values()}
+        place, end = max([(place, head.last), *((at, slot.last) for at, slot in slots.items() if not slot.carried)])
+        # Of the entries that were appended after that, only copies are left.
+        end = max([end, *(slot.last for at, slot in slots.items() if at > place)])
         return end if damage is not None and damage < place else None
 
     def rebuild(self, partition: int, damage: Place | None) -> tuple[Head, list[Slot], list[Slot]]:
@@ -176,14 +177,11 @@ class _Findings:
             return Head.blank(damaged=True), [], []
         newest, head = self._heads[partition]
         slots, last = [], head.base
-        starts = [start for start, _ in head.runs]
-
-        def run_at(position: int) -> int:
-            return head.runs[bisect_right(starts, position) - 1][1]
-
-        while slot := self._slots[partition].get((run_at(last + 1), last + 1)):
+        while slot := self._slots[partition].get((head.run_at(last + 1), last + 1)):
             slots.append(slot)
-            last, newest = slot.last, max(newest, (slot.segment.number, slot.offset))
+            last = slot.last
+            if not slot.carried:
+                newest = max(newest, (slot.segment.number, slot.offset))
         # A lost frame before the partition's newest can't matter: it would have broken the chain or changed the run.
         if last < head.last or (damage is not None and damage > newest):
             head.damage(self._end_before(damage, partition))

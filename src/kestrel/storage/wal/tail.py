@@ -46,11 +46,19 @@ class Tail:
         slot = Slot(
             entry.position, entry.last, entry.time, segment, segment.size, HEADER_BYTES + len(entry.payload), entry
         )
-        kind = Kind.EVENTS if entry.events else Kind.CONTROL
-        self._add(kind, partition, entry.payload, run, entry.position, entry.count, entry.time)
+        self._add_entry(partition, run, entry, carried=False)
         segment.entries += 1
+        segment.live_bytes += slot.size
         self._cached.append(slot)
         self._cached_bytes += slot.size + _SLOT_BYTES
+        return slot
+
+    def add_copy(self, partition: int, run: int, entry: Entry) -> Slot:
+        """Of an entry that the log already has."""
+        segment, size = self.batch.segment, HEADER_BYTES + len(entry.payload)
+        slot = Slot(entry.position, entry.last, entry.time, segment, segment.size, size, carried=True)
+        self._add_entry(partition, run, entry, carried=True)
+        segment.entries += 1
         return slot
 
     def add_head(self, partition: int, head: Head) -> Segment:
@@ -76,9 +84,16 @@ class Tail:
             self._cached.popleft().entry = None
             self._cached_bytes -= oldest.size + _SLOT_BYTES
 
-    def _add(self, kind: Kind, partition: int, body: bytes | memoryview, *entry_fields: int) -> None:
+    def _add_entry(self, partition: int, run: int, entry: Entry, carried: bool) -> None:
+        kind = Kind.EVENTS if entry.events else Kind.CONTROL
+        self._add(kind, partition, entry.payload, run, entry.position, entry.count, entry.time, carried=carried)
+
+    def _add(self, kind: Kind, partition: int, body: bytes | memoryview, *fields: int, carried: bool = False) -> None:
         batch, size = self.batch, HEADER_BYTES + len(body)
-        batch.buffers += (pack_header(batch.segment, kind, partition, batch.offset, body, *entry_fields), body)
+        batch.buffers += (
+            pack_header(batch.segment, kind, partition, batch.offset, body, *fields, carried=carried),
+            body,
+        )
         batch.size += size
         batch.segment.size += size
         self.unsynced_bytes += size

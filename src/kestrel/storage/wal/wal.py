@@ -85,6 +85,10 @@ class Wal:
         return sum(segment.size for segment in self._segments) + self._tail.batch.segment.size
 
     @property
+    def ended_files(self) -> tuple[Segment, ...]:
+        return tuple(self._segments)
+
+    @property
     def unsynced_bytes(self) -> int:
         """These are held in memory. Whoever appends must stop when a slow or full disk lets them pile up."""
         return self._tail.unsynced_bytes
@@ -146,6 +150,9 @@ class Wal:
         is_idle = all(log.head.dropped for log in self._logs.values()) and not self.found_damage
         return is_idle and any(not segment.entries for segment in self._segments)
 
+    def _is_read(self, segment: Segment) -> bool:
+        return not self.full and any(log.is_read_in(segment) for log in self._logs.values())
+
     def _wake_loop(self, batch: GroupCommit, seconds: float) -> None:
         if self._loop:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
@@ -168,9 +175,9 @@ class Wal:
     def _take_batch(self) -> GroupCommit:
         batch = self._tail.batch
         batch.supersedes, self._found_torn = TORN_NAME if self._found_torn else "", False
-        batch.obsolete = [segment for segment in self._segments if not segment.entries]
+        batch.obsolete = [each for each in self._segments if not each.entries and not self._is_read(each)]
         if batch.obsolete or batch.offset == 0:
-            self._segments = [segment for segment in self._segments if segment.entries]
+            self._segments = [segment for segment in self._segments if segment not in batch.obsolete]
             for log in self._logs.values():
                 if log.head_segment in (*batch.obsolete, self._writer.lost):
                     log.write_head()
