@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
@@ -39,7 +39,7 @@ class _Rule(NamedTuple):
 
 
 _RULES: Registry[str, _Rule] = Registry("custom rule")
-_checking = ContextVar("checking", default=True)
+_unchecked: ContextVar[tuple[str, ...]] = ContextVar("unchecked", default=())
 
 
 def rule(name: str, fields: Mapping[str, type], open: Hook | None = None) -> Callable[[Function], Function]:
@@ -151,19 +151,19 @@ class BoundRule:
 
 def bind_checked(name: str, parameters: Any) -> BoundRule:
     """A node binds all its rules again at each new epoch, on its loop, so it calls each for that only once."""
-    if _checking.get():
+    if name not in _unchecked.get():
         _check(name, msgspec.json.encode(parameters))
     return BoundRule(name, parameters)
 
 
 @contextlib.contextmanager
-def unchecked() -> Iterator[None]:
-    """Binds rules without calling them, for a process that leaves their first calls to its children."""
-    token = _checking.set(False)
+def unchecked(names: Iterable[str]) -> Iterator[None]:
+    """Binds these rules without calling them, since a call may never return."""
+    token = _unchecked.set((*_unchecked.get(), *names))
     try:
         yield
     finally:
-        _checking.reset(token)
+        _unchecked.reset(token)
 
 
 @lru_cache(maxsize=CHECKED)

@@ -110,6 +110,10 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
         """The epoch whose `rules` and `definition` apply to the minute."""
         return next((epoch for until, epoch in self.earlier if minute < until), self)
 
+    def suspensions(self) -> "tuple[Exemption, ...]":
+        """The exemptions by which a rule was given up, rather than passed by one event."""
+        return tuple(each for each in self.exempt if each.first < each.last)
+
     def has_measures(self) -> bool:
         """Whether it has a sum or a view, for any minute."""
         return bool(self.sums or self.views or (self.earlier and any(e.has_measures() for _, e in self.earlier)))
@@ -141,9 +145,11 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
         return self.custom_rules() or self.has_plugin()
 
     def pieces(self) -> "Schedule":
-        """`at`, for all minutes."""
+        """`at`, for all minutes. A rule that is suspended under this epoch is so in each piece."""
         starts = [0, *(until for until, _ in self.earlier)]
-        return list(zip(starts, [*(epoch for _, epoch in self.earlier), self], strict=True))
+        suspensions = self.suspensions() if self.earlier else ()
+        earlier = (replace(epoch, exempt=suspensions) if suspensions else epoch for _, epoch in self.earlier)
+        return list(zip(starts, [*earlier, self], strict=True))
 
 
 Schedule = Sequence[tuple[int, Epoch]]

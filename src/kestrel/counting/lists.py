@@ -143,4 +143,5 @@ def rules_of(epoch: Epoch) -> Rules:
 
 def without_lists(epoch: Epoch) -> Epoch:
     """Enough to tell which code it needs, and quick to compile."""
-    return Epoch(epoch.number, replace(epoch.rules, **dict.fromkeys(LISTS, ())), epoch.definition)
+    rules = replace(epoch.rules, **dict.fromkeys(LISTS, ()))
+    return Epoch(epoch.number, rules, epoch.definition, exempt=epoch.suspensions())

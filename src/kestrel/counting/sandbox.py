@@ -60,6 +60,10 @@ class Fault(enum.StrEnum):
     """Never the rule's fault."""
 
 
+class AlwaysFails(Unavailable):
+    """The plugin hangs, crashes or takes too much memory whatever the event, and the machine is short of nothing."""
+
+
 class Trial(NamedTuple):
     fault: Fault | None
     seconds: float = 0.0
@@ -91,7 +95,7 @@ class Sandbox:
 
     def bind(self, epoch: Epoch, caps: bool) -> tuple[int, dict[str, Any], bool]:
         """The parameters for trying its plugin's definition, and its `clicker` too if it `caps`."""
-        with unchecked():
+        with unchecked(epoch.rules.custom):
             definition = definition_of(epoch).compile()
         if (key := id(definition)) not in _definitions:
             _definitions[key] = definition
@@ -177,7 +181,8 @@ def _unless_denied(name: str, trial: Trial, kills_before: list[str]) -> Trial:
 
 
 def _no_verdict(name: str, fault: Fault) -> Unavailable:
-    return Unavailable(f"custom rule {name!r} can't be tried here at present: it {fault}, whatever the event")
+    error = Unavailable if fault is Fault.DENIED else AlwaysFails
+    return error(f"custom rule {name!r} can't be tried here at present: it {fault}, whatever the event")
 
 
 def _kills_for_memory() -> list[str]:

@@ -21,7 +21,7 @@ from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
 from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
-from kestrel.counting.sandbox import Fault, Sandbox
+from kestrel.counting.sandbox import AlwaysFails, Fault, Sandbox
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
@@ -49,6 +49,10 @@ class Raising(Finding):
     """The rule raises on these records. That needs no exemption, since they pass it wherever it is called."""
 
 
+class Hopeless(Finding):
+    """The rule fails here whatever the event, so it was given up."""
+
+
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a plugin that fails to open, or a rule that fails on an event without optional fields."""
     definition = {epoch.plugin + IDENTITY: epoch.definition} if epoch.plugin else {}
@@ -64,17 +68,26 @@ def check_rules(epoch: Epoch) -> None:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 
-def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int, margin: int = 0) -> list[Finding]:
+def screen(
+    epoch: Epoch, events: Columns, start: int, end: int, patience: int, margin: int = 0, are_saved: bool = False
+) -> list[Finding]:
     """Tries the epoch's plugins on the events of the minutes [start, end) that are not exempt already.
 
     An identity is also tried on those within `margin`, which is `dedup-window` in minutes.
     A rule is given up after more than `patience` failed calls.
+    One that fails whatever the event raises `AlwaysFails`, unless the events `are_saved` and so can't be refused.
     """
     findings: list[Finding] = []
 
     def search(name: str, parameters: Any, table: pa.Table, asked: Mask) -> Mask:
         """Returns the events at fault."""
-        found = (own := _Search(name, parameters, table)).run(patience)
+        try:
+            found = (own := _Search(name, parameters, table)).run(patience)
+        except AlwaysFails:
+            if not are_saved:
+                raise
+            findings.append(Hopeless(name, None, 0))
+            return asked.copy()
         records = None if found is None else asked.nonzero()[0][found].tolist()
         if records != [] or own.failed_calls:
             findings.append(Finding(name, records, own.failed_calls))

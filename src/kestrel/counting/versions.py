@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.custom import unchecked
 from kestrel.counting.epoch import BUILT_IN, LISTS, NEWEST, Epoch
 from kestrel.counting.guarded import Guarded, built_in_of
 from kestrel.counting.lists import rules_of
@@ -55,7 +56,8 @@ def definition_of(epoch: Epoch) -> Definition:
     identity = epoch.definition, lists, stored, rules.max_clicks_per_user, msgspec.json.encode(rules.custom)
     if (definition := _compiled.get(identity)) is None:
         version, whole = version_of(epoch), rules_of(epoch)
-        definition = _compiled[identity] = Guarded(version, epoch.plugin, whole) if epoch.plugin else version(whole)
+        with unchecked({each.rule for each in epoch.suspensions()}):
+            definition = _compiled[identity] = Guarded(version, epoch.plugin, whole) if epoch.plugin else version(whole)
         if stored or any(lists) or rules.custom:
             _recent.append(definition)
     return definition

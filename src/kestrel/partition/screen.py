@@ -44,14 +44,15 @@ class Job(NamedTuple):
     rows: bytes
     patience: int
     margin: int
+    are_saved: bool = False
 
 
 def run_job(store: FileStore, job: Job) -> list[tuple[int, Finding]]:
-    events = Columns.from_rows(job.rows)
+    events, terms = Columns.from_rows(job.rows), (job.patience, job.margin, job.are_saved)
     return [
         (epoch.number, finding)
         for start, end, epoch in job.scopes
-        for finding in screen(epoch, events.exempting(epoch.exempt), start, end, job.patience, job.margin)
+        for finding in screen(epoch, events.exempting(epoch.exempt), start, end, *terms)
     ]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Iterator
 from weakref import WeakKeyDictionary
 
@@ -24,6 +25,8 @@ from kestrel.stripes.messages import AskStretch, Report
 from kestrel.stripes.rules import Batch, Rules
 from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
+
+logger = logging.getLogger(__name__)
 
 DUTY = "reporting to its partition"
 FAILING_S = 5.0
@@ -89,10 +92,12 @@ class Reporter:
                 raise Unavailable("its new leader has yet to be told the rules")
             rules = Rules(self._node, request.rules_version, request.rules, rules)
             try:
-                await rules.compile()
-            except Invalid as error:
-                partition.give_way(str(error))
+                rules.require_code()
+            except (Invalid, Unavailable) as error:
+                if not isinstance(error, StillOpening):
+                    partition.give_way(str(error))
                 raise
+            await rules.compile()
             self._rules[partition] = rules
         return rules
 
@@ -132,7 +137,10 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     start, limit = state.mark_at(after), stretch_limit(state, request)
     end = max(start, state.stretch_end(after, limit, request.most_bytes))
     through = max(after, end.position)
-    dropped = request.stripe.lost_by_dropping(state.timeline.archived) if broken else ()
+    # A home that has forgotten a step has gone back, even if nothing else shows it.
+    dropped = request.stripe.lost_by_dropping(state.timeline.archived)
+    if dropped and not broken:
+        logger.error("log %d: its home has forgotten a step, so positions %s are lost", partition.number, dropped)
     stretch = Stretch(
         partition.number,
         after,
@@ -141,7 +149,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         end.bytes - start.bytes,
         barrier=request.barrier.position if request.is_announced and through >= limit else 0,
         lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
-        broken=broken,
+        broken=broken or bool(dropped),
         late_hours=state.late_hours(start.position, through) if state.timeline.level >= 6 else (),
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
@@ -151,7 +159,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     verdicts, batches, late = state.verdicts(start.position), [], 0
     for entry in entries_of_events(partition, start.position, through):
         flags, columns = verdicts[entry.position], state.take_decoded(entry.position)
-        batches.append(Batch(entry.payload, np.logical_not(flags), columns))
+        batches.append(Batch(entry.payload, np.logical_not(flags), entry.time, columns))
         late += int(np.count_nonzero(flags & LATE))
     counts = await rules.count(batches)
     stretch = replace(stretch, late=late, exempt=tuple(counts.exempt))

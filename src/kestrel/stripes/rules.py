@@ -18,6 +18,7 @@ from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.schedule import between
+from kestrel.counting.screening import Hopeless
 from kestrel.counting.text import Mask
 from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.partition.screen import Exemptions, Screen, run_job
@@ -32,6 +33,9 @@ from kestrel.troubles import RETRY_S
 
 UNPLACED = END_OF_LOG // 2
 """Stands for the position of a stretch's first event. Suspensions cover it, and no exemption of one record does."""
+SUSPEND_AFTER_MS = 15_000
+"""A stripe's events are saved before they are screened, so they can't be refused. A rule that fails whatever the event
+is suspended once they have waited this long. The leader gives way before that, in case its node is the cause."""
 
 
 class Batch(NamedTuple):
@@ -40,7 +44,8 @@ class Batch(NamedTuple):
     rows: Rows
     counted: Mask
     """Which of the events are neither late nor duplicates."""
-    decoded: Columns | None = None
+    saved_at: int
+    decoded: Columns | None
 
 
 class Counts(NamedTuple):
@@ -72,15 +77,17 @@ class Rules:
         self._compiling: tuple[int, asyncio.Task[Counter | None]] | None = earlier._compiling if earlier else None
         """The pending epoch's rules. Long lists take seconds, for which no stretch waits."""
 
-    async def compile(self) -> None:
-        """Raises `Invalid` if this node lacks code that the events must pass."""
+    def require_code(self) -> None:
+        """Raises if this node lacks code that the events must pass, or can't open it."""
         timeline, pending = self._timeline, self._timeline.pending
         epochs = [epoch for _, epoch in timeline.schedule]
         if pending and pending.screened and pending.epoch.needs_screening():
             epochs.append(pending.epoch)
         if not supports_all(epochs):
             raise Invalid(f"{self._node.name} lacks a custom rule or a definition that this partition counts under")
-        self._compiled = await self._compile(timeline.schedule)
+
+    async def compile(self) -> None:
+        self._compiled = await self._compile(self._timeline.schedule)
 
     async def count(self, batches: Sequence[Batch]) -> Counts:
         events = list(_decoded(batches))
@@ -137,7 +144,10 @@ class Rules:
             return []
         parts[0].rows = b"".join(batch.rows for batch in batches)
         job = self._screen.job(timeline, scopes, parts, now().monotonic)
-        findings = await self._node.workers.run("rules", run_job, job)
+        findings = await self._node.workers.run("rules", run_job, job._replace(are_saved=True))
+        hopeless = [each.rule for _, each in findings if isinstance(each, Hopeless)]
+        if hopeless and now().wall_ms < batches[0].saved_at + SUSPEND_AFTER_MS:
+            raise Unavailable(f"custom rule {hopeless[0]!r} hangs or crashes here, whatever the event")
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
     def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:

@@ -26,7 +26,7 @@ from kestrel.stripes import tails
 from kestrel.stripes.host import Host
 from kestrel.stripes.loading import Loader, Work
 from kestrel.stripes.sharing import fetch_among_planned
-from kestrel.stripes.survivors import is_survivor, is_unsound
+from kestrel.stripes.survivors import is_unsound
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
@@ -102,6 +102,8 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
         await partition.rest(ANSWER_WITHIN_S, lambda: is_decided() or _known_until(partition) > request.after)
         if not resizing.cuts or resizing.cuts[-1] <= request.after:
             await partition.rest(resizing.cut_at + CUT_EVERY_S - node.now().monotonic, is_decided)
+    if timeline.archived < request.released:  # Either this leader is deposed, or its log has gone back.
+        await partition.confirm_leadership()
     return _history(node.leading(partition.number), request)
 
 
@@ -116,8 +118,7 @@ def _known_until(partition: Partition) -> int:
 def _history(partition: Partition, request: AskHistory) -> History:
     timeline, spread, resizing = partition.timeline, partition.timeline.spread, partition.resizing
     seat, planned = spread.seat_of(request.stripe), spread.resize.stripes if spread.resize else ()
-    is_ahead = timeline.archived < request.released and not (seat and is_survivor(partition, seat.stripe))
-    if is_ahead or request.stripe > stripe_number(partition.number, spread.serials):
+    if request.stripe > stripe_number(partition.number, spread.serials):
         raise NotLeader(f"{partition.node.name} no longer leads partition {partition.number}")
     if seat:
         # An unsound stripe's events are counted again from its archives, so it need not wait for logs that may be gone.

@@ -1,0 +1,48 @@
+"""A rule that has come to fail on every event, also on the one without optional fields by which it is checked."""
+
+import time
+
+import pytest
+
+from kestrel import limits
+from kestrel.counting import sandbox, screening
+from kestrel.counting.custom import rule
+from kestrel.counting.definition import Counter, supports_all
+from kestrel.counting.epoch import Epoch, Exemption, Rules
+from kestrel.errors import Unavailable
+from kestrel.settings import END_OF_TIME
+from tests.counting.traffic import columns_of, event
+
+
+@rule("silent", fields={"user": str})
+def silent(events):
+    time.sleep(3600)
+
+
+@rule("forbidden", fields={"user": str})
+def forbidden(events, case):
+    pytest.fail(f"a suspended rule was called, in {case}")
+
+
+def test_it_is_given_up_only_for_events_that_cannot_be_refused(monkeypatch):
+    monkeypatch.setattr(screening, "_sandbox", sandbox.Sandbox())
+    monkeypatch.setattr(limits, "RULE_OPEN_S", 0.1)
+    trial = Epoch(2, Rules(custom={"silent": {}})), columns_of([event()]), 0, END_OF_TIME, 40
+    with pytest.raises(Unavailable, match="took too long, whatever the event"):
+        screening.screen(*trial)
+    (finding,) = screening.screen(*trial, are_saved=True)
+    assert isinstance(finding, screening.Hopeless) and finding.records is None
+
+
+def counts_under(epoch):
+    (counter := Counter()).add(columns_of([event()]), [(0, epoch)])
+    return len(counter.table())
+
+
+@pytest.mark.parametrize("use", [counts_under, lambda epoch: supports_all([epoch])], ids=["worker", "node"])
+@pytest.mark.parametrize("undoes", [False, True])
+def test_a_process_that_first_meets_it_once_it_is_suspended_never_calls_it(request, undoes, use):
+    rules = Rules(custom={"forbidden": {"case": request.node.name}})
+    exempt = (Exemption("forbidden", 0, 2**62, 0, END_OF_TIME),)
+    earlier = ((END_OF_TIME - 1, Epoch(2, rules)),)
+    assert use(Epoch(3, earlier=earlier, exempt=exempt) if undoes else Epoch(2, rules, exempt=exempt))

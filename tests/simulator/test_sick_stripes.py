@@ -1,0 +1,71 @@
+"""A plugin or a machine that fails on one stripe must not stop its partition, and old stripes' receipts stay good."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from kestrel.counting import sandbox
+from kestrel.errors import Unavailable
+from kestrel.partition.partition import Partition
+from kestrel.stripes import reporting
+from tests.simulator import custom_rule
+from tests.simulator.loop import OWNER
+from tests.simulator.run import simulate
+from tests.simulator.test_hard_times import soon
+from tests.simulator.test_home_goes_back import (
+    test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost as forget_a_step,
+)
+from tests.simulator.test_named_failures import SEED
+from tests.simulator.test_stuck_rounds import has_gathered, send, spread_scene
+from tests.simulator.test_unpublished import move
+
+
+@pytest.mark.parametrize("everywhere", [True, False], ids=["on all nodes", "on one node"])
+def test_a_rule_that_fails_on_every_event_is_suspended_unless_another_leader_can_try_it(everywhere):
+    async def story(world):
+        def attempt(*_):
+            tried.add(OWNER.get().name)
+            if everywhere or OWNER.get().name == first:
+                raise sandbox._no_verdict(custom_rule.NAME, sandbox.Fault.HUNG)
+            return sandbox.Trial(None)
+
+        scene, tried = await spread_scene(world, with_custom_rule=True), set()
+        await asyncio.sleep(3)
+        await send(scene, "a")
+        await soon(has_gathered(world, 1))
+        first = world.routes[scene.timeline.spread.stripes[0].number].leader
+        with patch.object(custom_rule.Sandbox, "attempt", attempt):
+            await send(scene, "b")
+            await soon(has_gathered(world, 2))
+        assert len(tried) > 1 and bool(scene.timeline.unjudged()) == everywhere
+
+    simulate(SEED, story)
+
+
+def test_a_leader_whose_plugin_cannot_open_gives_way_at_once():
+    async def story(world):
+        def supports_all(epochs):
+            if OWNER.get().name == sick:
+                raise Unavailable("the open hook raised FileNotFoundError")
+            return True
+
+        scene = await spread_scene(world)
+        await asyncio.sleep(3)
+        route = world.routes[scene.timeline.spread.stripes[0].number]
+        nodes = sorted(route.nodes, key=lambda name: name == route.leader)
+        sick = nodes[0]
+        with patch("kestrel.stripes.rules.supports_all", supports_all):
+            moving = asyncio.create_task(move(world, route.partition, nodes))
+            await soon(lambda: world.routes[route.partition].term > route.term)
+            moving.cancel()
+            async with asyncio.timeout(reporting.FAILING_S - 1):
+                await send(scene, "a")
+                await soon(has_gathered(world, 1))
+
+    simulate(SEED, story)
+
+
+def test_a_stripe_tells_its_home_of_a_forgotten_step_also_if_no_loss_is_known():
+    with patch.object(Partition, "lost_until", 0):
+        forget_a_step()
