@@ -10,4 +10,7 @@
 - **What failed:** the first version missed `Win Price`, which respelled sample files showed. It also let the flags of `consume` drop the field.
 - **Still open:** a sum that is declared after the import must use the spelling in the log.
 - **Cost:** a consumer with mapping flags asks every second. An import makes one more request for a file, and two for each part of a pipe. `--dry-run` has no cluster to ask.
+- **Found in the fix,** by a model that wrote none of it: an empty mapped cell took its value from the column that `--map` had replaced.
+  Half a surrogate pair hid a row's price. A gateway that was cut off from etcd named no sum; it now checks the store, or else asks its
+  peers. A gateway of 0.5.0 still names none.
 - **Test:** `tests/loading/test_measured_columns.py`.

@@ -9,4 +9,6 @@
   unchecked, and would still have refused them when another flag was added. Now the digest is always of the events as 0.5.0 made
   them.
 - **Cost:** with `--make-ids`, JSON and Parquet are converted twice. A text table is only if its events may differ.
+- **Found in the fix,** by a model that wrote none of it: under `--drop-unmapped` the digest lacks the summed column. Then any
+  other header is refused.
 - **Test:** `tests/loading/test_unchanged_sources.py`, in which the real 0.5.0 takes turns with this release.

@@ -10,4 +10,6 @@
 - **Cost:** a log whose last rows reach into the next log's time needs that flag, if the next was imported first.
 - **Still open:** sources that were declared to differ aren't compared again. Nor are those that only seem to overlap, because a
   full registry has widened their spans.
+- **Found in the fix,** by a model that wrote none of it: the flag made an import hang at a leader of 0.5.0. Both the flag and
+  the check now need level 6.
 - **Test:** `tests/loading/test_source_registry.py` and `tests/loading/test_unrecorded_rows.py`.

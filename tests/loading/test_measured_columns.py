@@ -4,14 +4,19 @@ import csv
 import json
 import subprocess
 from dataclasses import replace
+from types import SimpleNamespace
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from kestrel.counting.reference import amount_of, key_of
+from kestrel.epochs import fields
+from kestrel.errors import Invalid, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted
+from kestrel.loading.rows import Events
 from kestrel.loading.source import Layout, Source
 from tests.cluster import KESTREL, wait_until
 from tests.serving.reading import ok, this_minute
@@ -128,7 +133,57 @@ def test_parquets_bytes_give_the_keys_that_text_would_or_are_rejected(tmp_path, 
 def test_the_fields_of_a_cancelled_order_are_not_checked(start_cluster):
     cluster = start_cluster("--partitions", "1")
     assert cluster.cli("replay", "--sum", "click=note", "--view", "geo=country", "--from", "1h").returncode == 0
-    fields = {"sums": [{"field": "note", "types": ["click"]}], "views": ["country"]}
-    wait_until(lambda: ok(cluster.get("/v1/measured-fields", node=0)) == fields, "the fields")
+    staged = {"sums": [{"field": "note", "types": ["click"]}], "views": ["country"]}
+    wait_until(lambda: ok(cluster.get("/v1/measured-fields", node=0)) == staged, "the fields")
     assert cluster.cli("replay", "cancel", "2").returncode == 0
     wait_until(lambda: ok(cluster.get("/v1/measured-fields", node=0)) == {"sums": [], "views": []}, "no fields")
+
+
+@pytest.mark.parametrize("drop_unmapped", [False, True])
+def test_a_column_that_a_flag_replaces_fills_no_gap(load, drop_unmapped):
+    columns = {"Win Price": ["2000000"] * 2, "usd": ["2", None]}
+    events, _ = load(columns, columns={"winPrice": ("usd",)}, drop_unmapped=drop_unmapped)
+    assert measured(events) == [(2, None), (0, None)]
+
+
+@pytest.mark.parametrize("load", ["csv", "parquet"], indirect=True)
+def test_a_table_may_not_have_two_columns_for_one_sum(load):
+    with pytest.raises(Invalid, match="two columns"):
+        load({"winPrice": [None, "2"], "win_price": ["2000000"] * 2})
+
+
+@pytest.mark.parametrize("name", ["Device Type", "kind"])
+@pytest.mark.parametrize("kind", [pa.float64(), pa.decimal128(38, 10)])
+def test_a_whole_number_gives_its_digits_as_a_key_unless_it_has_lost_some(tmp_path, name, kind):
+    table = pa.Table.from_pylist([{"id": "e", **EVENT}] * 2)
+    numbers = pa.array([138123456789, 2**60]).cast(kind, safe=False)
+    pq.write_table(table.append_column(name, numbers), path := tmp_path / "log.parquet")
+    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
+    (part,) = Source(str(path), Layout(), mapping).parts()
+    events, reasons = fitted(part.convert(), mapping, part.flaws)
+    keys = [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()]
+    assert keys == ["138123456789", str(2**60)][: 1 if kind == pa.float64() else 2]
+
+
+def test_half_an_emoji_does_not_hide_a_price():
+    line = json.dumps({"id": "e", **EVENT, "title": "\ud83d", "WINPRICE": "1,000.00"}) + "\n"
+    events, _ = fitted(Events(np.array([1]), pa.array([line])), MEASURED, {})
+    assert json.loads(events.json[0].as_py())["winPrice"] == "1000.00"
+
+
+@pytest.mark.parametrize("reaches_store", [True, False])
+async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_store):
+    async def read(_):
+        if not reaches_store:
+            raise Unavailable("cut off")
+        return b"", 7
+
+    async def call(name, *_):
+        if name == "dead":
+            raise Unavailable("down")
+        return fields.KnownFields(7, fields.Fields([], ["country"]))
+
+    routes = {0: SimpleNamespace(nodes=("dead", "informed"))}
+    view = SimpleNamespace(read=read, revision_of=lambda _: 3, on_change=id, routes=routes, level=6, documents={})
+    answers = fields.Answers(SimpleNamespace(view=view, network=SimpleNamespace(call=call)))
+    assert json.loads((await answers.get(None)).body) == {"sums": [], "views": ["country"]}

@@ -3,11 +3,17 @@
 import json
 import subprocess
 import time
+from dataclasses import replace
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.errors import Conflict
+from kestrel.loading import loader
+from kestrel.sources.endpoint import Keeper
+from kestrel.sources.wire import Claim
 from tests.loading.test_sources import HEADER, load  # noqa: F401
 from tests.upgrade.conftest import install
 
@@ -59,3 +65,19 @@ def test_this_release_and_0_5_0_take_turns_at_a_source_that_they_read_differentl
     assert not (load.run(*write(2)) or load.run(*write(3), "--null", "NA"))
     subprocess.run([*old, *write(4)], check=True)
     assert not load.run(*write(5)) and load.clicks == 5
+
+
+def test_dropped_columns_may_not_swap_their_names_if_a_sum_reads_one(load, monkeypatch):
+    async def with_a_sum(mapping, *_):
+        return replace(mapping, summed={"price": ("click",)})
+
+    monkeypatch.setattr(loader, "with_measured_fields", with_a_sum)
+    rows = [row.replace(",n", ",4,") for row in load.rows[:2]]
+    assert not load.run(load.write(rows[:1], header=HEADER.replace("note", "price,floor")), "--drop-unmapped")
+    assert "other names" in load.run(load.write(rows, header=HEADER.replace("note", "floor,price")), "--drop-unmapped")
+
+
+async def test_a_leader_of_0_5_0_is_sent_no_claim_that_it_can_not_read():
+    keeper = Keeper(SimpleNamespace(view=SimpleNamespace(level=5)))
+    with pytest.raises(Conflict, match="--apart-from needs level 6"):
+        await keeper.post(SimpleNamespace(json=lambda _: Claim({}, apart_from=["other"])))

@@ -3,37 +3,97 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections import defaultdict
+from contextlib import suppress
 
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.cluster.records import SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
+from kestrel.errors import KestrelError, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
+from kestrel.topics import topic
+
+ASK_S = 2.0
+STORE_REST_S = 10.0
+"""After the metadata store has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
+
+
+@levels.new
+@topic(0x93D47E1B)
+class AskFields(Struct, frozen=True):
+    pass
+
+
+class SummedField(Struct, frozen=True):
+    field: str
+    types: list[str]
+
+
+class Fields(Struct, frozen=True):
+    sums: list[SummedField]
+    views: list[str]
+
+
+class KnownFields(Struct, frozen=True):
+    turn: int
+    """The revision of the last order that the node has heard of."""
+    fields: Fields
 
 
 def install(node: Host) -> None:
+    answers = Answers(node)
+    node.network.handle(AskFields, answers.own)
     if node.api is not None:
-        node.api.route("GET", "/v1/measured-fields", _Answers(node).get, Access.INGEST)
+        node.api.route("GET", "/v1/measured-fields", answers.get, Access.INGEST)
 
 
-class _Answers:
-    """A cluster may hold tens of thousands of orders, so an answer is kept until the metadata changes."""
-
+class Answers:
     def __init__(self, node: Host) -> None:
         self._node = node
-        self._kept: list[object] = []
+        self._kept: list[KnownFields] = []
+        self._reading, self._read_at = asyncio.Lock(), 0.0
         node.view.on_change(self._forget)
 
     def _forget(self) -> None:
         self._kept = []  # A new list, so that an answer which is under way is not kept.
 
-    async def get(self, request: Request) -> Response:
+    async def own(self, request: AskFields) -> KnownFields:
+        """A cluster may hold tens of thousands of orders, so this is kept until the metadata changes."""
         if not (kept := self._kept):
-            kept.append(await _fields(self._node))
-        return json_response(kept[0])
+            kept.append(KnownFields(self._node.view.revision_of(SHARED + orders.TURN), await _fields(self._node)))
+        return kept[0]
+
+    async def get(self, request: Request) -> Response:
+        """A gateway that is behind, or can't tell, gives the answer of the best informed node."""
+        view, turn, known = self._node.view, await self._stored_turn(), await self.own(AskFields())
+        if (turn is None or known.turn < turn) and view.level >= 6:
+            names = {name for route in view.routes.values() for name in route.nodes}
+            others = filter(None, await asyncio.gather(*map(self._ask, names)))
+            known = max([known, *others], key=lambda each: each.turn)
+        if turn is not None and known.turn < turn:
+            raise Unavailable("this gateway has not yet heard of the latest epoch; try again")
+        return json_response(known.fields)
+
+    async def _stored_turn(self) -> int | None:
+        async with self._reading:
+            if time.monotonic() >= self._read_at:
+                with suppress(KestrelError, TimeoutError):
+                    return (await asyncio.wait_for(self._node.view.read(orders.TURN), ASK_S))[1]
+                self._read_at = time.monotonic() + STORE_REST_S
+        return None
+
+    async def _ask(self, name: str) -> KnownFields | None:
+        with suppress(KestrelError):
+            return await self._node.network.call(name, AskFields(), KnownFields, ASK_S)
+        return None
 
 
-async def _fields(node: Host) -> object:
+async def _fields(node: Host) -> Fields:
     """Of all orders, since an imported event may fall under any epoch."""
     sums, views = defaultdict[str, set[str]](set), set[str]()
     for count, order in enumerate(orders.after(node.view, 1), 1):
@@ -42,7 +102,4 @@ async def _fields(node: Host) -> object:
         views.update(*order.epoch.views.values())
         if count % orders.AT_ONCE == 0:
             await asyncio.sleep(0)
-    return {
-        "sums": [{"field": field, "types": sorted(kinds)} for field, kinds in sorted(sums.items())],
-        "views": sorted(views),
-    }
+    return Fields([SummedField(field, sorted(kinds)) for field, kinds in sorted(sums.items())], sorted(views))

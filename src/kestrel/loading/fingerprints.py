@@ -117,6 +117,8 @@ class Comparison:
 
     def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
         self._known = known
+        self._sends_dropped = mapping.drop_unmapped and bool(mapping.by_name)
+        """Then events may have columns that their digest lacks."""
         self._salt = b"" if mapping.id_salt is None else _digest_of(mapping.id_salt)
         self._flags = {flag: _digest_of(value) for flag, value in mapping.flags().items() if value}
         before = {flag: each for flag, each in known.flags.items() if flag.startswith("--")} if known else self._flags
@@ -187,8 +189,10 @@ class Comparison:
             raise Conflict(f"another {flags} changes the events of rows that were imported")
 
     def _compare_headers(self, known: Fingerprint, ids: RowIds) -> None:
-        may_differ = ids.headers and known.flags.get(_HEADER) != _digest_of(ids.headers)  # Release 0.5.0 noted none.
-        if may_differ and self._old.events.tobytes() != known.events:
+        noted = known.flags.get(_HEADER)  # Release 0.5.0 noted none.
+        if not ids.headers or any(noted == _digest_of(ids.headers[: end + 1]) for end in range(len(ids.headers))):
+            return
+        if (noted and self._sends_dropped) or self._old.events.tobytes() != known.events:
             raise Conflict("its columns have other names than when its rows were imported")
 
     def _place_of(self, block: int) -> str:

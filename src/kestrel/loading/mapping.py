@@ -103,9 +103,14 @@ class Mapping:
     def measured(self) -> set[str]:
         return {*self.summed, *self.viewed} - {*FIELDS}
 
+    @property
+    def by_name(self) -> set[str]:
+        """The `measure_key` of each measured field that no flag fills, and so comes from the column of its name."""
+        return set(map(measure_key, self.measured)) - set(map(measure_key, [*self.columns, *self.constants]))
+
     def also_kept(self, keys: Iterable[str]) -> set[str]:
         """Those of these columns that stay in an event, although a field reads them or unmapped ones are dropped."""
-        measured = set() if self.for_digest else set(map(measure_key, self.measured))
+        measured = set() if self.for_digest else self.by_name
         kept = {key for key in (keys if self.drop_unmapped else self.read_keys) if measure_key(key) in measured}
         return kept - set(map(column_key, [*FIELDS, *self.columns, *self.constants]))
 
@@ -135,8 +140,11 @@ class Mapping:
                 f"no column is named {' or '.join(missing)} {where}, which has {', '.join(map(shown, names[:30]))}; "
                 + advice_on(missing)
             )
-        if twice := sorted(key for key in {*self.read_keys, *map(column_key, self.measured)} if keys.count(key) > 1):
+        if twice := sorted(key for key in self.read_keys if keys.count(key) > 1):
             raise Invalid(f"two columns are named {twice[0]} {where}; rename one")
+        for key in sorted(self.by_name):
+            if len(alike := [shown(name) for name in names if measure_key(name) == key]) > 1:
+                raise Invalid(f"a sum or view could read two columns {where}, {' and '.join(alike)}; --map one of them")
 
     def kept_name(self, name: str, keys: Collection[str]) -> str:
         """The name under which an unmapped column is kept. It must not be a field's, or among its row's other keys."""

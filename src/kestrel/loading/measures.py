@@ -4,8 +4,10 @@ Those read a field by its exact name, and pass over a value that they can't use.
 id is used, so both are settled before it is sent.
 """
 
+import re
 from collections import defaultdict
 from dataclasses import replace
+from decimal import Decimal
 
 import msgspec
 import numpy as np
@@ -15,13 +17,14 @@ import pyarrow.compute as pc
 from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
 from kestrel.errors import NotFound
-from kestrel.loading import amounts
+from kestrel.loading import amounts, values
 from kestrel.loading.jsonrows import changed
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.members import Members
-from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
+from kestrel.loading.members import Members, mend_half_pairs
+from kestrel.loading.rows import Events, Integers, Mask, mask_of, measure_key, shown
 
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
+_SHORT_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,2})?")
 _PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
 
 
@@ -40,10 +43,10 @@ def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Eve
     reasons = {index: flaws[int(events.lines[index])] for index in flawed}
     if not (mapping.measured and len(events.lines)):
         return events, reasons
-    members = Members(events.json, arrays=False)
+    members = Members(mend_half_pairs(events.json)[0], arrays=False)
     changes = defaultdict[int, dict[str, str | None]](dict)
     for field in sorted(mapping.measured):
-        rows = members.rows[named := members.named(field, measure_key)]
+        rows = members.rows[named := _members_for(field, members, mapping)]
         is_loose = np.zeros(len(events.lines), np.bool_)
         is_loose[rows] = ~members.are_named(named, field)
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
@@ -63,6 +66,13 @@ def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Eve
                     changes[row][field] = text
     sound = {row: change for row, change in changes.items() if row not in reasons}
     return changed(events, sound), reasons
+
+
+def _members_for(field: str, members: Members, mapping: Mapping) -> Integers:
+    flagged = [name for name in (*mapping.columns, *mapping.constants) if measure_key(name) == measure_key(field)]
+    if not flagged:
+        return members.named(field, measure_key)
+    return members.named(field if field in flagged else flagged[0], str)
 
 
 def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:
@@ -92,5 +102,7 @@ def _text(value: str, mapping: Mapping) -> str | None:
         return None
     if value.startswith('"'):
         value = msgspec.json.decode(without_half_pairs(value))
+    elif _SHORT_NUMBER.fullmatch(value) and not mapping.verbatim:
+        value = values.without_idle_zeros(Decimal(value))
     text = value if mapping.verbatim else value.strip()
     return None if text in ("", *mapping.nulls) else text

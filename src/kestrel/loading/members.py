@@ -26,7 +26,7 @@ _value = msgspec.json.Decoder(float_hook=Decimal).decode
 
 def to_rows(events: Events, mapping: Mapping) -> Rows:
     """A key may be a path, such as `device.ip`."""
-    reader, (lines, mended) = _Reader(), _mend_half_pairs(events.json)
+    reader, (lines, mended) = _Reader(), mend_half_pairs(events.json)
     members = Members(lines, arrays=False)
     for row in members.unread.tolist():
         reader.reasons[row] = f"is not a JSON object: {_why_unread(lines[row].as_py())}"
@@ -48,7 +48,7 @@ def _has_backslash(text: pa.Array) -> bool:
     return bool((layout_of(text)[1] == ord("\\")).any())
 
 
-def _mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
+def mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
     """Also returns the rows that it changed."""
     if not _has_backslash(lines):
         return lines, []

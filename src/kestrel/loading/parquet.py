@@ -1,6 +1,6 @@
 """Parquet. A row's number stands in for its line."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import BinaryIO
 
 import numpy as np
@@ -74,14 +74,23 @@ class Parquet:
 
 
 def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict[int, str]:
-    """Text in another encoding would reach its view as Base64."""
-    keys, reasons = set() if mapping.verbatim else set(map(measure_key, mapping.measured)), dict[int, str]()
-    keys |= {measure_key(key) for field, own in mapping.sources.items() if measure_key(field) in keys for key in own}
+    """Text in another encoding would reach its view as Base64, and a rounded number as another key."""
+
+    def behind(fields: Iterable[str]) -> set[str]:
+        keys = set() if mapping.verbatim else set(map(measure_key, fields))
+        mapped = (key for field, own in mapping.sources.items() if measure_key(field) in keys for key in own)
+        return (keys & mapping.by_name) | set(map(measure_key, mapped))
+
+    measured, viewed, reasons = behind(mapping.measured), behind(mapping.viewed), dict[int, str]()
     for name, column in columns.items():
-        if measure_key(name) in keys and pa.types.is_binary(column.type):
+        if measure_key(name) in measured and pa.types.is_binary(column.type):
             reason = f"{name} is not UTF-8 text, and a sum or view reads it; mend it, or pass --verbatim for Base64"
             is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
             reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)
+        elif measure_key(name) in viewed and pa.types.is_floating(column.type):
+            sizes = abs(column.cast(pa.float64()).to_numpy(zero_copy_only=False))
+            rounded = np.flatnonzero(sizes >= values.exact_limit(column.type)).tolist()
+            reasons |= dict.fromkeys(rounded, f"{name} {values.INEXACT}")
     return reasons
 
 

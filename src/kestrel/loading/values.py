@@ -20,6 +20,7 @@ from kestrel.loading import jsontext
 from kestrel.loading.paths import element, is_list
 from kestrel.loading.rows import Faults, layout_of, mask_of, shown
 
+INEXACT = "is stored as a floating-point number, which has lost its last digits; export it as text"
 _CONTROL = re.compile(r"[\x00-\x08\x0e-\x1f]")
 _ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
 
@@ -34,6 +35,11 @@ def plain(column: pa.Array) -> pa.Array:
     return column
 
 
+def exact_limit(kind: pa.DataType) -> float:
+    """Below this, floats of that type tell all whole numbers apart."""
+    return 2.0 ** (53 if kind == pa.float64() else 24)
+
+
 def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
     kind = column.type
     if is_list(kind):
@@ -43,13 +49,12 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
     if pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind):
         return _bytes_as_text(name, column, faults)
     if pa.types.is_decimal(kind):
-        return each(column, _without_idle_zeros)
+        return each(column, without_idle_zeros)
     if pa.types.is_floating(kind):
-        exact_below = 2.0 ** (53 if kind == pa.float64() else 24)
+        exact_below = exact_limit(kind)
         numbers = column.cast(pa.float64()).to_numpy(zero_copy_only=False)
         is_whole = (numbers == np.floor(numbers)) & (abs(numbers) < exact_below)
-        advice = "is stored as a floating-point number, which has lost its last digits; export it as text"
-        faults.add(abs(numbers) >= exact_below, lambda row: f"{name} {numbers[row]} {advice}")
+        faults.add(abs(numbers) >= exact_below, lambda row: f"{name} {numbers[row]} {INEXACT}")
         whole = pa.array(np.where(is_whole, numbers, 0).astype(np.int64)).cast(pa.string())
         return pc.if_else(is_whole, whole, pa.array(numbers, from_pandas=True).cast(pa.string()))
     if name == "ip" and kind == pa.int32():
@@ -70,12 +75,9 @@ def as_kept_text(name: str, column: pa.Array, faults: Faults, for_digest: bool) 
     """For a field of the user's own, which must read as the column would if it were not mapped."""
     if is_list(column.type):
         return as_kept_text(name, _only_items(name, column, faults), faults, for_digest)
-    if for_digest:
-        return as_text(name, column, Faults())
-    column = as_kept(column)
-    if pa.types.is_floating(column.type) or pa.types.is_decimal(column.type):
-        return jsontext.numbers(column)
-    return as_text(name, column, faults)
+    if pa.types.is_floating(column.type) and column.type != pa.float64():
+        return as_text(name, column, Faults()) if for_digest else jsontext.numbers(column)
+    return as_text(name, column if for_digest else as_kept(column), faults)
 
 
 def as_kept(column: pa.Array) -> pa.Array:
@@ -115,7 +117,7 @@ def each(column: pa.Array, convert: Callable[[Any], str | None]) -> pa.Array:
     return pa.array([convert(value) for value in encoded.dictionary.to_pylist()], pa.string()).take(encoded.indices)
 
 
-def _without_idle_zeros(number: Decimal) -> str:
+def without_idle_zeros(number: Decimal) -> str:
     whole, _, fraction = f"{number:f}".partition(".")
     return f"{whole}.{fraction.rstrip('0')}".removesuffix(".")
 

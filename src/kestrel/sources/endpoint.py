@@ -67,6 +67,8 @@ class Keeper:
         def read_claim() -> RecordSources:
             for name in (claim := request.json(Claim)).sources:
                 check_name(name)
+            if claim.apart_from:
+                levels.require(self._node.view.level, "--apart-from")
             return RecordSources(msgpack.encode(claim))
 
         levels.require(self._node.view.level, "a named source", 5)
@@ -110,7 +112,9 @@ class Keeper:
             while True:
                 timeline = (await self._confirmed()).timeline
                 seen, basis = timeline.sources_changed, (dict(timeline.sources), timeline.upgraded, _oldest(timeline))
-                if not (values := await asyncio.to_thread(registry.changes_for, claim, *basis)):
+                # Until level 6, a source that grew into another could not be declared to differ from it.
+                judged = claim if timeline.level >= 6 else replace(claim, apart_from=[*timeline.sources])
+                if not (values := await asyncio.to_thread(registry.changes_for, judged, *basis)):
                     return values is not None
                 if await self._node.leading(PARTITION).propose(Sources(seen, values)):
                     return True
