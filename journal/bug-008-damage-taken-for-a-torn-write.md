@@ -38,3 +38,6 @@ and `tests/simulator/test_witness.py` loses a real commit that way.
 
 If the same last batch is damaged on both disks that hold it, both copies are gone, and it looks like a plain power cut.
 So does damage on one, while the other has gone back unnoticed. The witness exposes both unless the batch is newer than it.
+
+So does [the note of commits](bug-504-one-note-overruled.md) now, if one machine that saw the commit has not restarted: see the torn cases in `tests/log/test_remembered_commits.py`.
+After a power cut of them all, the bytes are those of a torn write. `tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows that, and is expected to fail.

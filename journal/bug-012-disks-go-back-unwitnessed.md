@@ -51,3 +51,6 @@ fails at the moment of the snapshot. In the other, more events are saved, and ev
 no gateway surviving, both leave the same blocks on those disks. The first must end by itself, so the second does too. Only another
 survivor could tell them apart. Leaders could also report to nodes that are neither replicas nor gateways, or to the bucket; that
 was not built, and would help only where no gateway's disk survives but such a witness does.
+
+Since bugs [503](bug-503-newer-note-ignored.md) and [504](bug-504-one-note-overruled.md), one replica's machine that stays up is enough.
+`tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows the rest, and is expected to fail.

@@ -48,6 +48,15 @@ async def test_a_coordinator_without_the_store_is_replaced_and_reports_to_its_su
         return is_up and status.answered_by == status.coordinator != old.name and old.control.coordinator is None
 
     await eventually(reports_to_another)
+    await eventually(lambda: old.control.may_miss_changes)
+
+
+async def test_no_node_can_miss_a_change_while_all_lack_the_store(fleet):
+    await fleet.add(*(f"n{index}" for index in range(3)))
+    await fleet.settled()
+    for node in fleet.nodes.values():
+        cut_off(node)
+    await eventually(lambda: not any(node.control.may_miss_changes for node in fleet.nodes.values()))
 
 
 def test_a_node_finds_a_new_stripe_through_the_replicas_of_its_home(monkeypatch):

@@ -93,7 +93,7 @@ class Control:
         self._view = node.view
         self._name = node.config.name
         self._run = secrets.token_hex(4)
-        self._leaving = False
+        self._leaving = self._all_lack_store = False
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
         self._speed = Speedometer()
@@ -119,6 +119,11 @@ class Control:
     @property
     def leaving(self) -> bool:
         return self._leaving
+
+    @property
+    def may_miss_changes(self) -> bool:
+        """This node lacks the metadata store, and others may have it. A coordinator that alone lacks it is replaced."""
+        return bool(self._view.meta.problem) and not self._all_lack_store
 
     async def run(self) -> None:
         self._view_changed()
@@ -243,11 +248,11 @@ class Control:
         try:
             reply = await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())
         except Unavailable as error:
-            self._missed += 1
+            self._missed, self._all_lack_store = self._missed + 1, False
             if self._missed == _MISSED_BEFORE_WARNING:
                 log.warning("can't report to the coordinator: %s", error)
             return None
-        self._missed = 0
+        self._missed, self._all_lack_store = 0, reply.lacks_store
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s

@@ -84,6 +84,7 @@ class Front:
             take_refused=spreading.take_refused,
             note_offer=node.efforts.note_offer,
             level=lambda: view.level,
+            may_lack_types=lambda: node.control.may_miss_changes,
         )
         self._ingest = Ingest(
             node,

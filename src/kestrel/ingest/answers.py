@@ -21,7 +21,7 @@ from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
 from kestrel.ingest import surges
 from kestrel.ingest.dispatch import PartitionBatch
-from kestrel.ingest.rejections import Cause, Rejections, text_in_chunks
+from kestrel.ingest.rejections import Cause, Rejections, cause_of, causes_of, text_in_chunks
 from kestrel.partition.submit import MOVED, Outcome, Positions, Result
 from kestrel.settings import Settings
 from kestrel.timeline.stripes import home_of
@@ -48,6 +48,8 @@ class Context(NamedTuple):
     """Says whether the batch has met a resize, and goes on to other logs."""
     level: Callable[[], int] = lambda: levels.OLDEST
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
+    may_lack_types: Callable[[], bool] = bool
+    """Whether a type may have been added without this gateway's knowledge."""
 
 
 @dataclass(slots=True)
@@ -63,6 +65,15 @@ class Invalid:
     def hide_events(self, accepted: int) -> bool:
         """Whether valid events may be among them: several on one line, or a whole body in another form."""
         return any(each.run_together or (not accepted and each.name in ("syntax", "size")) for each in self.causes)
+
+    def refuse_types(self, codes: NDArray[np.uint8]) -> "Invalid":
+        """Has the events of unknown types sent again, and returns the others. Written ones can't be told apart."""
+        if self.written:
+            codes[:] = _UNCONFIRMED
+            return _NONE_INVALID
+        codes[[index for index, reason in self.listed if cause_of(reason) == "type"]] = Outcome.REFUSED
+        others = [each for each in self.listed if not codes[each[0]]]
+        return Invalid(causes_of(others), others)
 
     async def write_down(self) -> None:
         """Turns a great many into JSON a slice at a time, and leaves the loop to other work in between."""
@@ -254,7 +265,10 @@ class RequestGroup:
     def _mixed_answer(self, index: int) -> Response:
         request, invalid = self.exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
         start = int(self._ends[index]) - self._counts[index]
-        codes = self._codes[start : start + self._counts[index]].tobytes()
+        own = self._codes[start : start + self._counts[index]]
+        if any(each.name == "type" for each in invalid.causes) and self._context.may_lack_types():
+            invalid = invalid.refuse_types(own)
+        codes = own.tobytes()
 
         def having(code: int) -> list[int]:
             return (np.frombuffer(codes, np.uint8) == int(code)).nonzero()[0].tolist() if code in codes else []
