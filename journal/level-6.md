@@ -18,5 +18,4 @@ Comparing the shapes of both commits, and reading their differences, showed more
 **What failed.** The rules that a home sends its stripes are a checkpoint too, and had the newest level. Only real mixed nodes showed that
 (`tests/upgrade/test_stripes.py`). Trimming a copy of a default made replicas' checkpoints differ, since msgspec omits defaults by identity.
 
-**Still open.** A model that wrote none of the code found both. `Reclaimed` needed level 6, so `trust-disks` couldn't recover such a home earlier ([620, since fixed](bug-620-recovery-needed-level-6.md)).
-The digest of types and views probably differs from 0.5.0's, which raised the alarm for differing paths once (621).
+A model that wrote none of the code also found that `Reclaimed` needed level 6, so `trust-disks` couldn't recover such a home earlier ([620, since fixed](bug-620-recovery-needed-level-6.md)).
