@@ -14,17 +14,18 @@ The fix of bug 11 looked for a growing file only under its plain name.
 
 ## Fix
 
-It looks under both.
+It looks under both. That left the pause itself open, since a copy counted as growing for only 5 s after its last write. So `accept-loss` now asks the holders and replicas for any short copy,
+however old, and for rsync's hidden file (`files/unfinished.py`). It names what it finds, and is refused until that is finished or deleted.
 
 ## Test
 
 `test_a_copy_that_grows_is_arriving_although_a_pause_had_it_set_aside` in `tests/control/test_rotten_files.py`, which failed
-before.
+before. For the pause, `test_a_loss_is_not_accepted_while_a_copy_has_paused` beside it, and `tests/storage/test_partial_copies.py`. Both fail without the fix.
 
 ## Options and wrong guesses
 
-During the pause itself nothing tells the copy from a file that was cut short, so the loss can still be accepted then.
+During the pause itself nothing tells the copy from a file that was cut short, so no longer wait would do: only the operator knows. A copy that is made in another folder, or on a node of an earlier release, is still not seen.
 
 ## Cost
 
-None.
+An operator must delete copies that really were cut short before giving their file up. A holder that is silent delays the command by 5 s more.

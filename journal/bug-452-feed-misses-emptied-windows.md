@@ -25,4 +25,5 @@ In the same run, a test of the scrub counted one damaged copy twice. The scrub a
 ## On real nodes
 
 A model that wrote none of the code showed it with delayed links, in 5 runs of 7. With the fix, that case held in 11 runs of 12. The other had no verdict: its minutes stayed unreadable for 120 s,
-as in 3 of 13 runs before the fix. It may have overlooked a file that was merged meanwhile, and so never have given it up. That is not shown.
+as in 3 of 13 runs before the fix. That is the script's mistake. In 24 more runs it happened once, in the only run in which blocks were merged after the script had listed its files.
+Status named the merged block and the command that gives it up. After that command, every minute could be read.

@@ -54,6 +54,28 @@ def test_a_lost_archive_that_is_put_back_is_used(start_cluster, how):
     wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
 
 
+@pytest.mark.parametrize("then", ["finished", "deleted"])
+def test_a_loss_is_not_accepted_while_a_copy_has_paused(start_cluster, then):
+    cluster = start_cluster("--partitions", "1")
+    start = save_old_events(cluster, 3)
+    settles(cluster)
+    target = copies(cluster, "0")[0]
+    data, name = target.read_bytes(), f"0/{target.name}"
+    for path in cluster.dir.glob(f"n*/files/{name}"):
+        path.unlink()
+    wait_until(lambda: f"no copy of {name}" in problems(cluster), "status to name the file", 120)
+    (part := target.with_name(f"{target.name}.damaged")).write_bytes(data[: len(data) // 2])
+    os.utime(part, (time.time() - 12,) * 2)
+    refused = cluster.cli("cluster", "accept-loss", name)
+    assert refused.returncode == 1 and part.name in refused.stderr
+    if then == "finished":
+        part.write_bytes(data)
+        wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
+    else:
+        part.unlink()
+        assert cluster.cli("cluster", "accept-loss", name).returncode == 0
+
+
 def test_the_wait_ends_only_once_rotten_logs_are_replaced(start_cluster):
     cluster, start = start_cluster("--partitions", "1"), this_minute()
     noise = [random.Random(n).randbytes(500).hex() for n in range(10_000)]

@@ -17,7 +17,8 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.cluster.reports import Offload, Shortfall
-from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.errors import Conflict, KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.files import unfinished
 from kestrel.files.borrowing import Borrowing
 from kestrel.files.enrolment import Enrol
 from kestrel.files.garbage import AskNeed, Collector, Verdicts
@@ -67,6 +68,7 @@ class Files:
         self._receiving: set[str] = set()
         self._listing = asyncio.Lock()
         self._tidying: dict[int, asyncio.Task[None]] = {}
+        unfinished.install(node.network, self._copies)
         node.network.handle(AskNeed, self._answer_need)
         node.network.handle(Enrol, self._enrol)
         node.network.handle(TakeCensus, self._take_census)
@@ -117,16 +119,30 @@ class Files:
         return b"".join(chunks)
 
     async def search(self, refs: Iterable[FileRef]) -> None:
-        """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back."""
+        """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back.
+
+        Raises `Conflict` if it finds only a part of one.
+        """
         for ref in refs:
+            if not (replicator := self.replicators.get(partition_of_file(ref.name))):
+                raise Unavailable(f"the leader has yet to look for {ref.name}; try again")
+            # They come first, or a copy that is finished meanwhile would be seen neither in part nor whole.
+            parts = await unfinished.describe(self._node.network, {*ref.holders, *replicator.finders(ref)}, ref)
             try:
-                await self.fetch([ref])
-            except Withheld:
+                await self._search(ref, replicator)
+            except Unfetchable as error:
+                if parts:
+                    advice = "Finish that copy; or, to give the file up, delete it and try again"
+                    raise Conflict(f"{ref.name} may be on its way back: {parts}. {advice}") from error
                 raise
-            except Unfetchable:
-                if not (replicator := self.replicators.get(partition_of_file(ref.name))):
-                    raise Unavailable(f"the leader has yet to look for {ref.name}; try again") from None
-                await self.transfers.download(replace(ref, holders=replicator.finders(ref), bucket=""), Urgency.NOW)
+
+    async def _search(self, ref: FileRef, replicator: FileReplicator) -> None:
+        try:
+            await self.fetch([ref])
+        except Withheld:
+            raise
+        except Unfetchable:
+            await self.transfers.download(replace(ref, holders=replicator.finders(ref), bucket=""), Urgency.NOW)
 
     async def replace(self, error: UnreadableFile) -> None:
         """A reader could not read the local copy. Puts a verified one in its place, or raises the error again."""

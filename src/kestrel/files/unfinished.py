@@ -1,0 +1,54 @@
+"""Finds copies that an operator has begun to put back. Nothing tells one that has paused from one that was given up."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.errors import Unconfirmed, Unreachable
+from kestrel.net.rpc import Network
+from kestrel.storage.copies import DAMAGED, Copies
+from kestrel.storage.store import FileStore, UnreadableFile, look_up
+from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
+
+_ASK_S = 5.0
+
+
+@levels.new
+@topic(0x4C1B93D7)
+class AskUnfinished(Struct, frozen=True):
+    """Answered with their sizes, by path."""
+
+    ref: FileRef
+
+
+def install(network: Network, copies: Copies) -> None:
+    network.handle(AskUnfinished, lambda request: copies.run(_find, copies.store, request.ref))
+
+
+async def describe(network: Network, nodes: Iterable[str], ref: FileRef) -> str:
+    """Empty if none of those that answer has any."""
+    answers = await asyncio.gather(*map(partial(_ask, network, ref), sorted(nodes)))
+    return "; ".join(each for answer in answers for each in answer)
+
+
+async def _ask(network: Network, ref: FileRef, node: str) -> list[str]:
+    with contextlib.suppress(Unreachable, Unconfirmed):
+        sizes = await network.call(node, AskUnfinished(ref), dict[str, int], _ASK_S)
+        return [f"{node} has {size:,} of its {ref.size:,} bytes in {path}" for path, size in sizes.items()]
+    return []
+
+
+def _find(store: FileStore, ref: FileRef) -> dict[str, int]:
+    """Blocks. A short copy may have been set aside as damaged, and rsync writes under a hidden name."""
+    path, sizes = store.path(ref.name), {}
+    hidden = sorted(path.parent.glob(f".{path.name}.*"))
+    for each in path, store.path(ref.name + DAMAGED), *hidden:
+        with contextlib.suppress(UnreadableFile):  # A fetch reports that.
+            if (found := look_up(each, ref.name)) and (found.st_size < ref.size or each in hidden):
+                sizes[str(each)] = found.st_size
+    return sizes
