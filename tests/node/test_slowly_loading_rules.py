@@ -95,3 +95,40 @@ def test_an_epoch_lifts_a_rule_that_has_come_to_hang_on_everything(start, tmp_pa
             assert ok(cluster.get(f"/v1/epochs/{number}", node=node))["state"] == "active"
     finally:
         cluster.kill(0, 1, 2)
+
+
+GATED = """
+import os, pathlib, time
+import pyarrow.compute as pc
+from kestrel.counting.custom import rule
+
+def load(gate):
+    if pathlib.Path("/proc/self/comm").read_text().strip() == "kestrel-rules":
+        pathlib.Path(f"{gate}.began.{os.getpid()}").touch()
+        while os.path.exists(gate):
+            time.sleep(0.02)
+        pathlib.Path(f"{gate}.ended.{os.getpid()}").touch()
+
+@rule("gated", fields={"user": str}, open=load)
+def is_listed(events, gate):
+    return pc.equal(events["user"], "bot")
+"""
+
+
+def test_no_event_waits_for_an_open_hook_under_new_rules_or_after_a_takeover(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "gated.py").write_text(GATED)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("KESTREL_PLUGINS", "gated")
+    cluster, gate = start_cluster("--partitions", "1"), tmp_path / "second"
+    order(cluster, rules={"custom": {"gated": {"gate": str(tmp_path / "first")}}})
+    gate.touch()
+    assert cluster.post("/v1/epochs", {"rules": {"custom": {"gated": {"gate": str(gate)}}}}).status == 202
+    wait_until(lambda: [*tmp_path.glob("second.began.*")])
+    wait_until(lambda: cluster.send([event("e1")], timeout=5).status == 200, "an event, while the hook runs")
+
+    gate.unlink()
+    wait_until(lambda: ok(cluster.get("/v1/epochs/3"))["state"] == "active")
+    wait_until(lambda: len([*tmp_path.glob("second.ended.*")]) >= 3, "every replica's opening")
+    gate.touch()
+    cluster.kill(leader := cluster.leader(0))
+    wait_until(lambda: cluster.send([event("e2")], node=int(leader == "n0"), timeout=5).status == 200, "an event")
