@@ -35,6 +35,7 @@ def test_a_cluster_that_went_back_and_took_more_events_does_not_replace_its_back
     cluster.stop()
     shutil.rmtree(cluster.dir)
     shutil.move(tmp_path / "earlier", cluster.dir)
+    cluster.cut_power(0, 1, 2)  # Or the machines would remember more than their disks, and wait.
     cluster.start()
     save(cluster, events("later", 3000, start))
     run(cluster, "backup", tmp_path / "other")

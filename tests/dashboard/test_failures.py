@@ -151,6 +151,7 @@ def test_a_cluster_put_back_in_time_is_not_shown_until_the_reader_agrees(start_c
     cluster.stop()
     shutil.rmtree(cluster.dir)
     (tmp_path / "earlier").rename(cluster.dir)
+    cluster.cut_power(0, 1, 2)  # Or the machines would remember more than their disks, and wait.
     cluster.start()
 
     notice = board.page.locator("#restored")
