@@ -7,16 +7,20 @@ import pytest
 
 from kestrel.counting import sandbox
 from kestrel.errors import Unavailable
-from kestrel.partition.partition import Partition
+from kestrel.log.messages import Fitness
+from kestrel.partition.partition import STUCK_S, Partition
 from kestrel.stripes import reporting
 from tests.simulator import custom_rule
 from tests.simulator.loop import OWNER
+from tests.simulator.process import call
 from tests.simulator.run import simulate
-from tests.simulator.test_hard_times import soon
+from tests.simulator.test_hard_times import jobs_go_through, leading, soon
+from tests.simulator.test_home_goes_back import receipt_of_a_late_event
 from tests.simulator.test_home_goes_back import (
     test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost as forget_a_step,
 )
 from tests.simulator.test_named_failures import SEED
+from tests.simulator.test_stripes import SpreadScene
 from tests.simulator.test_stuck_rounds import has_gathered, send, spread_scene
 from tests.simulator.test_unpublished import move
 
@@ -62,6 +66,42 @@ def test_a_leader_whose_plugin_cannot_open_gives_way_at_once():
             async with asyncio.timeout(reporting.FAILING_S - 1):
                 await send(scene, "a")
                 await soon(has_gathered(world, 1))
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("hangs", [False, True], ids=["fails", "hangs"])
+@pytest.mark.parametrize("worker", ["step", "recount"])
+def test_windows_turn_exact_although_one_node_cannot_do_its_part_and_sound_stripes_keep_their_leaders(worker, hangs):
+    async def story(world):
+        async def no_folder(process, lane, function):
+            if (process.name, lane) == ("n1", worker):
+                await asyncio.sleep(3600 * hangs)
+                raise Unavailable("its folder is unusable")
+
+        scene = SpreadScene(world)
+        await scene.spread(2)
+        sick, sound = (each.number for each in scene.timeline.spread.stripes)
+        for log, nodes in (scene.number, "n0 n2 n1"), (sick, "n1 n0 n2"), (sound, "n2 n1 n0"):
+            await move(world, log, nodes.split())
+        await send(scene, *"abcdefgh")
+        other, minute = leading(world, sound), world.true_ms() // 60_000
+        with jobs_go_through(no_folder):
+            await soon(lambda: scene.timeline.exact_until > minute, 90 + (STUCK_S if hangs else STUCK_S / 3))
+        assert other.leading and other.replica.fitness is Fitness.FIT
+
+    simulate(SEED, story)
+
+
+def test_a_receipt_stays_good_however_many_stripes_have_ended(monkeypatch):
+    monkeypatch.setattr("kestrel.timeline.effects.stripes.ENDED_STRIPES", 1)
+
+    async def story(world):
+        scene = await spread_scene(world)
+        receipt = await receipt_of_a_late_event(scene, "late")
+        await scene.spread(2)
+        await scene.spread(0)
+        assert await call(world, "client", scene.leader.name, receipt, 2) >= receipt.position
 
     simulate(SEED, story)
 

@@ -191,6 +191,10 @@ class Partition:
         """Lets a fitter replica lead, for as long as this is called again and again."""
         self._defect = cause, max(self._defect[1], self.node.now().monotonic + seconds)
 
+    def shun(self) -> None:
+        """Its steps make no progress, so it lets others lead for a long time."""
+        self._shunned_until = self.node.now().monotonic + SHUNNED_S
+
     def next_step(self) -> Bounds | None:
         return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at))
 
@@ -563,10 +567,11 @@ class Partition:
         self._stepped = min(self._stepped + frozen_s, now.monotonic)
         timeline = self.timeline
         barrier_due = timeline.spread.stripes and timeline.settings.closed_until(timeline.time) > timeline.exact_until
-        if not self.leading or not (timeline.closings or barrier_due):
+        # A stripe's closings wait for all other logs. It answers only for its own parts of steps.
+        if not self.leading or is_stripe(self.number) or not (timeline.closings or barrier_due):
             self._stepped = now.monotonic
         elif now.monotonic - self._stepped > STUCK_S:
-            self._shunned_until = now.monotonic + SHUNNED_S
+            self.shun()
         shunned = now.monotonic < max(self._shunned_until, self._defect[1])
         ailing = shunned or not ((self.state.able_to_replay and self.state.able_to_recount) or self.state.is_opening)
         return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)

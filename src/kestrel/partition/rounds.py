@@ -21,6 +21,8 @@ class Rounds:
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
         self.failing_since: float | None = None
         """On a stripe: all its reports since then have failed."""
+        self.parts_failing_since: float | None = None
+        """The same for its parts of steps."""
         self._begun = self._completed = 0
         self._owed_since: float | None = None
         self._waiters: dict[asyncio.Future[None], int] = {}

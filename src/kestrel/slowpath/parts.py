@@ -7,8 +7,8 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain
 from typing import Annotated, TypeVar
@@ -24,9 +24,9 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import between
 from kestrel.counting.shares import Share, overlap
-from kestrel.errors import Damaged, Unavailable
+from kestrel.errors import Damaged, KestrelError, Unavailable
 from kestrel.net.parcels import Parcel, Parcels, collect
-from kestrel.partition.partition import Partition
+from kestrel.partition.partition import STUCK_S, Partition
 from kestrel.settings import Settings
 from kestrel.slowpath.failures import REPORTED, Failure
 from kestrel.slowpath.host import Host
@@ -40,6 +40,7 @@ from kestrel.timeline.absences import joined
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, SealedStripes
 from kestrel.timeline.revisions import ADVERTISERS
+from kestrel.timeline.stripes import is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
@@ -51,6 +52,8 @@ JOB_TIMEOUT_S = 600.0
 """A call is given up sooner if the stripe gets another leader."""
 PIECE_ROWS = 32_768
 """A minute's counts travel in pieces of this size, since views can make them too large for a message."""
+FAILING_S = STUCK_S / 3
+"""A stripe's leader whose parts have failed for this long gives way, before the home's leader would."""
 _LOOK_EVERY_S = 0.25
 _AMENDED_RUNS = 64
 """For each advertiser. With more, its one range in `Cutover.amended` has to do."""
@@ -104,7 +107,7 @@ class PartSealed(Struct, frozen=True):
 
 
 def install(node: Host, parcels: Parcels) -> None:
-    node.network.handle(RunPart, partial(_run_part, node, WeakKeyDictionary()))
+    node.network.handle(RunPart, partial(_answer_part, node, WeakKeyDictionary()))
     node.network.handle(CountShares, partial(_count_for_home, node, parcels))
     node.network.handle(SealPart, partial(_seal, node))
 
@@ -196,15 +199,18 @@ async def count_striped(
         work[timeline.spread.archiving.keeper_of(share)].append(share)
     joins_any_ids = bool(work and own_ranges(schedule, start, end))
 
+    async def ask(keeper: int | None, request: CountShares) -> tuple[Counted, list[bytes]]:
+        if keeper is not None and not layouts.has_ended(node.view.documents, keeper):
+            with suppress(KestrelError):  # Any node can count them.
+                reply = await call_stripe(node, timeline, keeper, request, Counted)
+                return reply, await collect(node.network, reply.more) if reply.more else []
+        return await _count(node, request)
+
     async def count(keeper: int | None, shares: list[Share]) -> list[bytes]:
         own = [file for file in files if joins_any_ids or any(overlap(file.share, each) for each in shares)]
         request = CountShares(timeline.settings, own, shares, between(schedule, start, end), start, end, through)
         request = replace(request, in_pieces=timeline.level >= 6)
-        if keeper is None or layouts.has_ended(node.view.documents, keeper):
-            reply, more = await _count(node, request)
-        else:
-            reply = await call_stripe(node, timeline, keeper, request, Counted)
-            more = await collect(node.network, reply.more) if reply.more else []
+        reply, more = await ask(keeper, request)
         if reply.failure:
             raise reply.failure.error()
         return [reply.counts, *more]
@@ -249,8 +255,35 @@ async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
 # A stripe's side
 
 
-async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience], request: RunPart) -> PartDone:
-    partition, step = node.leading(request.step.partition), request.step
+@contextmanager
+def _giving_way_if_stuck(*stripes: Partition) -> Iterator[None]:
+    timers = [asyncio.get_running_loop().call_later(STUCK_S, each.shun) for each in stripes]
+    try:
+        yield
+    finally:
+        for timer in timers:
+            timer.cancel()
+
+
+async def _answer_part(node: Host, patience: WeakKeyDictionary[Partition, Patience], request: RunPart) -> PartDone:
+    """Every step waits for it, so a leader whose parts keep failing, or never end, gives way."""
+    partition = node.leading(request.step.partition)
+    rounds, began, done = partition.rounds, node.now().monotonic, PartDone()
+    try:
+        with _giving_way_if_stuck(partition):
+            done = await _run_part(node, partition, patience.setdefault(partition, Patience()), request)
+        return done
+    finally:
+        if done.cutover:
+            rounds.parts_failing_since = None
+        elif not done.older_minutes:
+            rounds.parts_failing_since = rounds.parts_failing_since or began
+            if partition.leading and node.now().monotonic > rounds.parts_failing_since + FAILING_S:
+                partition.shun()
+
+
+async def _run_part(node: Host, partition: Partition, patience: Patience, request: RunPart) -> PartDone:
+    step = request.step
     async with partition.stepping:
         state, archived = partition.state, partition.timeline.archived
         through = step.stretches[-1].through if step.stretches else request.after
@@ -260,7 +293,7 @@ async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience]
         entries = partition.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
         run = partial(node.workers.run, "step", run_step, replace(step, entries=entries, loaded=state.take_keys()))
         try:
-            cutover = await patience.setdefault(partition, Patience()).run(run, windows_wait=lambda: False)
+            cutover = await patience.run(run, windows_wait=lambda: False)
         except NeedsOlderFiles as error:
             return PartDone(older_minutes=error.minutes)
         except REPORTED as error:
@@ -274,7 +307,9 @@ async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience]
 
 
 async def _count_for_home(node: Host, parcels: Parcels, request: CountShares) -> Counted:
-    reply, more = await _count(node, request)
+    stripes = (each for each in node.replication.partitions.values() if each.leading and is_stripe(each.number))
+    with _giving_way_if_stuck(*stripes):  # They share one worker.
+        reply, more = await _count(node, request)
     return replace(reply, more=parcels.hold(more)) if more else reply
 
 

@@ -15,7 +15,7 @@ MOST_HOMES = 1024
 MOST_STRIPES = 64
 """For each home."""
 ENDED_STRIPES = 1024
-"""A home answers the receipts of this many. Older receipts are told to send their events again."""
+"""Below level 6, a home remembers only this many."""
 _NO_END = 2**63 - 1
 
 

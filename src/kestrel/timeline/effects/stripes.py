@@ -106,7 +106,7 @@ def archive_rounds(timeline: Prefix, record: records.Cutover) -> None:
         elif archived:
             stripe.archived = archived[-1].stretches[index][0]
     if record.through == era.until:
-        spread.ended = [*spread.ended, *spread.retiring.pop(0).stripes][-ENDED_STRIPES:]
+        _note_ended(timeline, spread.retiring.pop(0).stripes)
     if spread.stripes:
         as_of = spread.rounds[0].as_of_before if spread.rounds else spread.as_of
         timeline.archived_time = min(timeline.archived_time, as_of)
@@ -207,11 +207,17 @@ def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
     return True
 
 
+def _note_ended(timeline: Prefix, stripes: list[Stripe]) -> None:
+    """Receipts never expire, so the home keeps what it takes to answer them."""
+    ended = [*timeline.spread.ended, *stripes]
+    timeline.spread.ended = ended if timeline.level >= 6 else ended[-ENDED_STRIPES:]
+
+
 def end_stripes(timeline: Prefix) -> None:
     """Whatever they have not had archived is given up. Only a restore leaves any such events."""
     spread = timeline.spread
     if spread.stripes:
         spread.counted_until = timeline.settings.first_unreached(timeline.time)
-    spread.ended = [*spread.ended, *(seat.stripe for seat in spread.seats())][-ENDED_STRIPES:]
+    _note_ended(timeline, [seat.stripe for seat in spread.seats()])
     spread.stripes, spread.retiring, spread.rounds, spread.resize, spread.announced = [], [], [], None, None
     spread.opened = timeline.archived
