@@ -32,7 +32,7 @@ from kestrel.log.entry import Entry
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.storage.store import Unfetchable, UnreadableFile, partition_of_file
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import RUN_SUFFIX, FileRef
 from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.topics import topic
 
@@ -321,8 +321,11 @@ class Transfers:
         return outcome(f"no copy of {ref.name} can be fetched ({causes})", (ref.name,))
 
     def _answering_replicas(self, ref: FileRef) -> set[str]:
-        """An operator may put a lost file back on any of them, whether or not it is a holder."""
-        route = self._node.view.routes.get(partition_of_file(ref.name))
+        """An operator may put a lost file back on any of them, whether or not it is a holder.
+
+        A run is made again instead. Whoever wants one names its sources, so that planned stripes spare the replicas.
+        """
+        route = None if ref.name.endswith(RUN_SUFFIX) else self._node.view.routes.get(partition_of_file(ref.name))
         return {name for name in (route.nodes if route else ()) if not self._rank(name)[0]} - {self._node.name}
 
     def _best_of(self, sources: set[str]) -> str:
