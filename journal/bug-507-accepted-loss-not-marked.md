@@ -11,3 +11,6 @@
 **Cost.** Until an upgrade is finished, the mark is still missing. Invoices that were issued before it don't get it.
 
 **Tests.** Both cases of `test_events_that_are_archived_after_their_archive_was_given_up_mark_its_minutes`, in `tests/simulator/test_lost_files.py`, fail without the fix.
+
+**The first fix was incomplete,** as a model that tested it showed. An invoice that was issued in the up to 10 s before that step never got the mark. After an accepted loss, an invoice
+now has the step taken first (`test_an_invoice_just_after_an_accepted_loss_is_marked_for_its_late_events` in `tests/storage/test_lost_files.py`).

@@ -14,3 +14,7 @@ request's edits decide what was copied.
 **Cost.** The copy does not follow later edits of the default. That would need a new format.
 
 **Test.** `tests/billing/test_type_prices.py`, which also compares seeded edits with a naive model of the prices in effect.
+
+**The fix caused a wrong bill,** which a model that tested it found: 470.00 for 170.00. The copies changed where the default did, and that counted as a change of the
+campaign's own price, so it ended a later edit. A price that an edit stored, and that equals the default on both sides, now ends nothing unless the edit named it.
+The property test made only one edit, so it could not see this. `test_copies_of_a_default_that_changes_end_no_edit_unless_they_were_named` does.

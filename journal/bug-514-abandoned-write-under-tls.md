@@ -13,3 +13,6 @@ already were. It is also never younger than the moment at which it was read.
 **Cost.** One `ioctl` for each write other than events. Not timed.
 
 **Tests.** `test_later_input_does_not_make_a_write_younger` in `tests/gateway/test_tls_as_plain.py`; its three cases fail without the fix. The finder's script held three times in three.
+
+**Beside it.** A model that tested the fix found that a write behind a waiting request still landed after its client had closed. Input is not read meanwhile, so the close was not seen.
+The kernel is now asked too (`test_a_write_that_waits_behind_another_request_sees_its_client_leave`).

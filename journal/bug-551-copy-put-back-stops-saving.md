@@ -9,3 +9,6 @@
 **Cost.** A fetch that fails makes up to three more calls. Replicas that were silent lately are left out, so that they don't hold it up for a minute.
 
 **Tests.** `test_a_copy_that_is_put_back_on_a_replica_is_fetched_although_that_is_no_holder` in `tests/storage/test_files.py` fails without the fix.
+
+**The first fix was incomplete,** as a model that tested it showed. It left out the leader too if that had been restarted within a minute, and saving stopped for 44 s.
+The leader is now always asked. The next test in that file shows it.

@@ -12,7 +12,7 @@ import pytest
 from kestrel import limits
 from kestrel.http import frames, listener, sockets
 from kestrel.http.messages import Download, Response
-from kestrel.http.preconditions import STALLED_S
+from kestrel.http.preconditions import ABANDONED_S, STALLED_S
 from kestrel.times import uptime
 from tests.gateway.harness import PATIENCE_S, eventually, request
 from tests.gateway.test_relay import open_feeds, pair  # noqa: F401
@@ -52,7 +52,8 @@ class HalfCloser:
             try:
                 return step()
             except ssl.SSLWantReadError:
-                self.socket.sendall(self.outgoing.read())
+                if self.outgoing.pending:
+                    self.socket.sendall(self.outgoing.read())
                 if not (data := self.socket.recv(1 << 16)):
                     return b""
                 self.incoming.write(data)
@@ -79,6 +80,17 @@ def test_later_input_does_not_make_a_write_younger(pair, behind):
         outlast()
         client.send(behind, is_last=not behind)
     assert client.read().startswith(b"HTTP/1.1 503 ")
+
+
+def test_a_write_that_waits_behind_another_request_sees_its_client_leave(pair, monkeypatch):
+    waiting = []
+    monkeypatch.setattr(pair.node, "handle", lambda exchange, _: waiting.append(exchange))
+    client = HalfCloser(pair).send(request("POST", "/v1/direct", b"") + request("POST", "/v1/echo", b"late"))
+    eventually(lambda: waiting)
+    client.socket.shutdown(socket.SHUT_WR)
+    time.sleep(ABANDONED_S)
+    pair.web.do(lambda: waiting[0].respond(Response()))
+    assert b"could undo a later one" in client.read_all()
 
 
 @pytest.mark.parametrize("first_bytes", [600_000, 7 << 20])

@@ -1,5 +1,6 @@
 import asyncio
 import os
+import math
 import pickle
 import random
 import shutil
@@ -100,6 +101,13 @@ async def test_fetching_passes_over_dead_and_damaged_holders(rig):
 
 async def test_a_copy_that_is_put_back_on_a_replica_is_fetched_although_that_is_no_holder(rig):
     ref = replace(rig.write(), holders=("d", "e", "f"))
+    await rig.nodes["d"].files.fetch([ref])
+    assert rig.copies(ref) == "ad"
+
+
+async def test_so_is_one_on_a_leader_that_was_silent_lately(rig):
+    ref, rig.replica.route = replace(rig.write(), holders=("d", "e", "f")), replace(rig.replica.route, leader="a")
+    rig.nodes["d"].files.transfers._silent["a"] = math.inf
     await rig.nodes["d"].files.fetch([ref])
     assert rig.copies(ref) == "ad"
 

@@ -6,6 +6,7 @@ import time
 
 from tests.cluster import Cluster, event, wait_until
 from tests.control.suggestions import shell, suggested
+from tests.dashboard.pages import set_rates
 from tests.spread import in_first_share
 
 DAY_MS = 86_400_000
@@ -91,3 +92,19 @@ def test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up(start_
     assert outcome.returncode == 0 and gone_name in outcome.stdout, outcome.stderr
     wait_until(lambda: impressions(restored, kept) == 4, "the restored cluster to count what was waiting")
     assert impressions(restored, gone) == 3
+
+
+def test_an_invoice_just_after_an_accepted_loss_is_marked_for_its_late_events(start_cluster):
+    cluster, old = start_cluster(*FLAGS), int(time.time()) // 60 * 60_000 - DAY_MS
+    set_rates(cluster, "a1")
+    save(cluster, [event("counted", time=old)])
+    (name,) = names(cluster, ".parquet")
+    delete_everywhere(cluster, name)
+    for number in range(40):  # Under a trickle of late events, steps are seconds apart.
+        cluster.send([event(f"trickle{number}", time=old - DAY_MS)])
+        time.sleep(0.05)
+    wait_until(lambda: cluster.send([event("never counted", time=old)]).status == 202, "the event to be pending")
+    wait_until(lambda: cluster.post("/v1/lost-files/accept", {"file": name}).status == 200, "the loss to be accepted")
+    period = {"advertiser": "a1", "from": old, "to": old + 60_000}
+    reply = wait_until(lambda: (reply := cluster.post("/v1/invoices", period)).status == 200 and reply, "the invoice")
+    assert reply.json().get("incomplete")

@@ -88,6 +88,7 @@ class Editor:
                     had = _prices(unedited).keys() if unedited else set()
                     confirms = [each for each in _prices(edits[minute]) if each not in changes and each not in had]
                     confirms = [each for each in confirms if each[1] not in PRICES]
+                    confirms += sorted(_as_the_default(rates, changes & _prices(edits[minute]).keys()))
             elif rates != before:
                 carried.append(format_minute(minute))
             if rates and (confirms or rates != before):
@@ -160,7 +161,11 @@ class Editor:
                 changed |= _DEFAULTS
             own = self._rates(after)
             changed.update(after.confirms)
-            changed |= _differences(self._rates(before) if before and before.has_prices else Rates(own.currency), own)
+            earlier = self._rates(before) if before and before.has_prices else Rates(own.currency)
+            differences = _differences(earlier, own)
+            if after.names or after is not self._written[start][0][1]:  # Only edits store copies of the default.
+                differences -= _as_the_default(earlier, differences) & _as_the_default(own, differences)
+            changed |= differences
         return changed
 
     def _stored(self, minute: int) -> Rates | None:
@@ -233,6 +238,14 @@ def _type_prices(rates: Rates, entries: set[tuple[str | None, str]]) -> dict[Fie
         price = ((rates.prices or {}) | own.prices).get(kind, TypePrice())
         prices |= {(owner, f"{kind}.{name}"): getattr(price, name) or "0" for name in TYPE_PRICES}
     return prices
+
+
+def _as_the_default(rates: Rates, among: set[Field]) -> set[Field]:
+    """The campaigns' prices for types that equal the default. Unless they are confirmed, they are only its copies."""
+    own = {(owner, name) for owner, name in among if owner is not None and name not in PRICES}
+    entries = {(each, name.rpartition(".")[0]) for owner, name in own for each in (owner, None)}
+    prices = _type_prices(rates, entries)
+    return {(owner, name) for owner, name in own if Decimal(prices[owner, name]) == Decimal(prices[None, name])}
 
 
 def _differences(one: Rates, other: Rates) -> set[Field]:

@@ -194,6 +194,8 @@ class Clerk:
             look = drafting.show_issued, request.partition, request.period, request.shows_author
             if issued := await self._read(partition, request.advertiser, *look):
                 return Booking(None, issued)
+            if partition.timeline.frozen() and partition.timeline.archived < partition.timeline.switched:
+                await partition.archive_all_written()  # Only a step shows which late events a loss has given up.
             await await_deferred(partition)
             basis = drafting.Drafting.of(
                 partition.timeline, request.partition, request.advertiser, request.period, request.by

@@ -325,8 +325,9 @@ class Transfers:
 
         A run is made again instead. Whoever wants one names its sources, so that planned stripes spare the replicas.
         """
-        route = None if ref.name.endswith(RUN_SUFFIX) else self._node.view.routes.get(partition_of_file(ref.name))
-        return {name for name in (route.nodes if route else ()) if not self._rank(name)[0]} - {self._node.name}
+        if ref.name.endswith(RUN_SUFFIX) or not (route := self._node.view.routes.get(partition_of_file(ref.name))):
+            return set()
+        return {name for name in route.nodes if name == route.leader or not self._rank(name)[0]} - {self._node.name}
 
     def _best_of(self, sources: set[str]) -> str:
         now = time.monotonic()

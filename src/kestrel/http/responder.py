@@ -329,7 +329,9 @@ class Responder:
         """The kernel dates only the last input, which may be a later request, or the closing alert of TLS."""
 
         def has_left() -> bool:
-            return self.at_end or self.phase is Phase.GONE
+            """While input is held, only the kernel knows."""
+            is_over = bool(socket.tls and socket.tls.is_over)
+            return self.at_end or self.phase is Phase.GONE or is_over or socket.has_left()
 
         socket, header = self.socket, request.headers.get(VERSION_HEADER.lower())
         is_exact = size <= DATED_BYTES and len(self._turns) == 1 and not (socket.closed or socket.has_more_input())
