@@ -14,3 +14,6 @@ Counting every stall of 0.4 s would cut slow readers' downloads on any busy mach
 **Cost.** A slow reader must connect again after such a stall.
 
 **Tests.** `test_a_slow_client_gets_no_message_that_went_stale_in_a_stall` and the test after it, in `tests/gateway/test_tls_as_plain.py`, fail without the fix. The finder's script held three times in three.
+
+**The first fix was incomplete.** A model that tested it got messages up to 5 s old through repeated stalls of 1.6 s. Stalls that add up to 2 s within 4 s now count too
+(`test_short_stalls_in_close_succession_count_as_a_long_one`).

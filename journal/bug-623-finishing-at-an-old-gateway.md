@@ -7,3 +7,6 @@
 **Fix.** It fails unless the cluster reaches its own release's level.
 
 **Tests.** The first test of `tests/upgrade/test_finishing.py`.
+
+**The first fix looked too late.** A model that tested it ran 0.5.0 at level 4. The command failed, but had raised the level to 5. It now looks at the nodes' releases first
+(`test_the_command_does_not_finish_an_upgrade_to_another_release`).

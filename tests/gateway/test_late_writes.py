@@ -161,6 +161,14 @@ def test_a_stall_counts_from_arrival_until_the_version_is_read():
     clock.request(is_exact=False).require(1, "it")
 
 
+def test_short_stalls_in_close_succession_count_as_a_long_one():
+    clock = Clock()
+    for rest_s, counts in (1, False), (30, False), (0.2, True):
+        clock.run(rest_s)
+        clock.now += 1.6
+        assert (clock.stalls.woke_at() == clock.now) == counts
+
+
 def test_a_write_whose_client_has_left_needs_no_stall_to_be_late():
     clock = Clock()
     abandoned = clock.request(has_left=True)

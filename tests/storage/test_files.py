@@ -1,6 +1,6 @@
 import asyncio
-import os
 import math
+import os
 import pickle
 import random
 import shutil

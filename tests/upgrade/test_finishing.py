@@ -9,6 +9,7 @@ import pytest
 from kestrel import levels
 from tests import cluster as clusters
 from tests.cluster import event, wait_until
+from tests.upgrade.conftest import install
 
 
 @pytest.fixture
@@ -81,6 +82,15 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     cluster.restart(2)
     cluster.wait_healthy()
     assert cluster.send([event("afterwards")]).status == 200
+
+
+@pytest.mark.parametrize("earlier", [4], indirect=True)
+def test_the_command_does_not_finish_an_upgrade_to_another_release(old_cluster):
+    for node in range(3):
+        switch(old_cluster, node, install(5).python)
+    wait_until(lambda: {each["release"] for each in old_cluster.status()["nodes"]} == {"0.5.0"}, "their releases")
+    assert "earlier release" in old_cluster.cli("cluster", "finish-upgrade").stderr
+    assert old_cluster.status()["level"] == 4
 
 
 def test_up_finishes_the_upgrade_when_it_starts_all_nodes(old_cluster):

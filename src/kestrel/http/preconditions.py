@@ -59,12 +59,12 @@ class Stalls:
         if self._ticked_at - before > 2 * _TICK_S:
             self._total_s += self._ticked_at - before
             self._recent.append((before, self._ticked_at))
-            if self._ticked_at - before >= STALLED_S:
+            if self._since_s(self._ticked_at - 2 * STALLED_S) >= STALLED_S:
                 self._woke_at = self._ticked_at
         return self._total_s
 
     def woke_at(self) -> float:
-        """When the last stall of `STALLED_S` or more ended."""
+        """When it last went on after stalls that took `STALLED_S` or more, within twice that time."""
         self.total_s()
         return self._woke_at
 
