@@ -28,10 +28,12 @@ At first the recount never ended after all nodes had restarted. The worker's rep
 291 ms, so it was replaced, and the next began again. Long bytes in a large reply now cross the loop one at a time.
 
 In the first run with the fix, one node ended while the events were being sent. That run's logs were not kept, and the cause is unknown.
+It ran under `benchmarks/turns`, and before workers' replies were cut up. It did not recur in twelve further runs of that load.
 
 ## What it cost
 
-When all three nodes restarted together, the open windows were readable again after 27 s. One node's restart cost readers 0.2 to 1.2 s.
+When all three nodes restarted together, the open windows were readable again after 42 to 44 s, in three runs on a busy
+machine. One node's restart cost readers 0.3 to 1.3 s.
 
 Below level 6, the checkpoint must be one that 0.5.0 reads, so it has the whole sum. One of over 240 MiB is not sent, and
 a node that needs it waits until it shrinks.
