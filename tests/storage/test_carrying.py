@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from functools import partial
 
 import pytest
 
@@ -11,7 +12,11 @@ from kestrel.log.entry import Entry, Snapshot
 from kestrel.storage.wal import Wal, carrying, read_located, space, tail
 from kestrel.storage.wal import log as partition_log
 from kestrel.storage.wal.carrying import Carrier
+from kestrel.storage.wal.format import MAGIC, VERSION, Kind
 from kestrel.storage.wal.recovery import last_positions_in
+from tests.cluster import event, wait_until
+from tests.known_bugs.clusters import counted, with_startup_code
+from tests.serving.reading import save, this_minute
 from tests.storage import test_recovery
 from tests.storage.waiting import flip, settle, until
 
@@ -168,6 +173,33 @@ async def test_a_copy_does_not_make_an_unreadable_file_look_needless(wal):
         await settle(wal)
     wal.close()
     assert last_positions_in(wal.directory / log.slots()[9].segment.name)[STUCK] == 10
+
+
+EAGERLY = """
+from kestrel.storage.wal import carrying, wal
+wal.FILE_SECONDS, carrying.OLD_S, carrying.GAIN = 0.5, 0.5, 1
+"""
+
+
+def test_nodes_carry_saved_events_forward_and_count_them_after_a_crash(start_cluster, tmp_path):
+    cluster, minute, saved = start_cluster("--partitions", "1"), this_minute(), []
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2, env=with_startup_code(tmp_path, EAGERLY))
+    cluster.wait_healthy()
+
+    def has_carried_events(node):
+        saved.append(event(f"e{len(saved)}", time=minute))
+        save(cluster, saved[-1:])
+        with contextlib.suppress(FileNotFoundError):
+            paths = cluster.node_dir(node).glob("log/*.wal")
+            return any(MAGIC + bytes([VERSION, Kind.EVENTS, True]) in path.read_bytes() for path in paths)
+
+    for node in range(3):
+        wait_until(partial(has_carried_events, node), "copies of events", 120)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2)
+    cluster.wait_healthy()
+    wait_until(lambda: counted(cluster, minute) == len(saved), "all saved events")
 
 
 class Carrying(test_recovery.Subject):
