@@ -2,21 +2,52 @@
 
 CI refused three submissions in a row, each for a different test that fails only now and then.
 
-| Commit | How | Result |
-|---|---|---|
-| `f7911baa` | All tests on 10 workers, without CI's other stages, at a load average of about 15 | None of 6,252 failed, in 19 minutes |
+## Full runs
 
-## Tests that failed by chance
+Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other work kept at a load average of 20 to 70.
 
-| Test | Cause | Since then |
+| Commit | Result | Failure | Cause |
+|---|---|---|---|
+| `f7911baa` | None of 6,252 failed, on 10 workers and without CI's other stages | | |
+| `6a0481f4` | 2 failed | `backup/test_round_trip.py` | Its backup of "a newer Kestrel" had format 5, which level 6 writes. |
+| | | `control/test_coordination.py` | [Bug 622](bug-622-trimming-dropped-old-fields.md). A pause for garbage collection was my wrong first guess: those took at most 0.42 s. |
+| `872f64bf` | 17 failed | 13 in `storage/test_failing_calls.py` and `node/test_unreadable_log.py` | Their hook overwrote the default of a new argument of the log, so no node started. |
+| | | `backup/test_updates.py`, `dashboard/test_failures.py` | They need a cluster that goes back unnoticed, and the machine's memory now notices. They clear it, as a power cut would. |
+| | | `gateway/test_cluster.py` | It didn't know of a new endpoint for ingest tokens. |
+| | | `simulator/fleet/test_stripes.py` | A fix in `644bb3be` asked every replica for a missing file, so planned stripes all took runs from the overloaded holders. Runs are now exempt. 13 seeds of 16 failed before, and none after. |
+
+## Repeats
+
+Each test ran 30 times beside that other work, without cores of its own.
+
+| Test | Passed | Cause of its earlier failure |
 |---|---|---|
-| `test_flood_of_handshakes.py` | [Bug 670](bug-670-light-address-waits-for-a-floods-rest.md), with other work on the nodes' core | Passed 14 of 14 with `-m alone` |
-| `test_overloaded_partition.py`, bodies of over 1 MiB | Not found | Passed 6 of 6 with `-m alone` |
-| `upgrade/test_under_traffic.py` | Not found. A failure now names the broken check. | Passed once |
-| The feed's loss with 0.1.0's files | Probably [bug 452](bug-452-feed-misses-emptied-windows.md) | Passed once |
-| The repeated order | Probably [bug 456](bug-456-an-order-overlooks-a-young-log.md) | Passed once |
+| `test_flood_of_handshakes.py` | 30 | Probably [bug 670](bug-670-light-address-waits-for-a-floods-rest.md), which was fixed first |
+| `test_overloaded_partition.py`, bodies of over 1 MiB | 30 | Not found |
+| `upgrade/test_under_traffic.py` | 30 | Not found. A failure now names the broken check, and keeps its record. |
+| The feed's loss with 0.1.0's files | 30 | Probably [bug 452](bug-452-feed-misses-emptied-windows.md) |
+| The repeated order | 30 | Probably [bug 456](bug-456-an-order-overlooks-a-young-log.md) |
+| The tests of bugs 272, 380, 388 and 393 | 30 each | |
+| Bug 115's | 29 | [It fails on half a core](bug-115-crowd-of-readers.md), so it has its mark again. |
+| Bug 117's | 28 | [Fork servers that are still loading](bug-117-backlog-delays-live-senders.md#just-after-a-start) take most of its slack. It has its mark again. |
+
+In the run in which both of the last two failed, I had by mistake started a second copy of them on the same core.
+
+A scrub's test failed once outside these runs. That was [bug 671](bug-671-damage-counted-twice.md).
+
+The four strict marks can't pass by chance: three look for a phrase in a document, and bug 401's calls pure functions with fixed figures. It failed as expected in 30 runs of 30.
+
+## On slower cores
+
+| Test | Spinning processes | Result |
+|---|---|---|
+| `test_long_reads.py`, twice each | None, one and two on the nodes' core | The slowest read took 7.5, 9.1 and 9.2 s, of the 10 allowed. |
+| `test_overloaded_partition.py` and `test_flood_of_handshakes.py` | One on each of their four cores | Passed twice |
+
+The long reads have more slack than it seems. A crowd's reads are refused after a fixed 6 s, and only the rest depends on the core.
+The test did fail once, with 21 of 900 reads unanswered, on a shared core at a load average of 55.
 
 ## Cores of their own
 
 Tests of floods confined their nodes to a core that every other worker also used. They now have the mark `alone`, and run last, each on five cores.
-Their loads and limits are unchanged. The tests of bugs 115 and 117 each passed 6 of 6 runs that way. Bug 111's failed its only run, so that bug is open.
+[Their loads and limits are unchanged](replaced-tests.md). Bug 111's failed its first run that way, so that bug is open.
