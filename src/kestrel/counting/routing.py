@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from kestrel.counting.columns import Columns
+from kestrel.counting.shares import Share
 from kestrel.counting.text import Text, hash_keys
 
 _MIXER = np.uint64(0x9FB21C651E98DF25)
@@ -18,6 +20,11 @@ def share_indexes(ids: Text, shares: int) -> NDArray[np.uint64]:
     low, high = hash_keys(ids).T
     indexes: NDArray[np.uint64] = ((low ^ high) * _MIXER >> np.uint64(32)) * np.uint64(shares) >> np.uint64(32)
     return indexes
+
+
+def are_in_share(events: Columns, share: Share) -> bool:
+    """Whether they are all for the stripe with that share."""
+    return not events.click.any() and bool((share_indexes(events.text("id"), share[1]) == share[0]).all())
 
 
 class Logs:

@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 from kestrel import metrics
 from kestrel.counting.columns import Columns
+from kestrel.counting.routing import are_in_share
+from kestrel.counting.shares import Share
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import BAND_MS
@@ -27,6 +29,7 @@ ENTRY_BYTES = 2 << 20
 """Parts are joined up to this size, so that folding one entry never holds the loop for long."""
 SCREENED_BYTES = 4 << 20
 RUNS_HEARD = 8
+MISROUTED = "routing: a gateway sent events to the wrong one of the partition's logs. This is a bug"
 
 
 class Submission(NamedTuple):
@@ -51,6 +54,10 @@ class Intake:
         self.bytes = 0
         """Queued, or written and not yet folded."""
         self.queued: list[Submission] = []
+        self.share: Share | None = None
+        """A stripe's, from before it first serves. It would not find the earlier copies of other events."""
+        self.misrouted = 0
+        """How many parts it has refused for such events."""
         self._reply, self._credits = reply, Credits()
         self._written: deque[_Written] = deque()
         self._answered = asyncio.Event()
@@ -99,8 +106,12 @@ class Intake:
         if queued and not terms.takes_impressions:  # Nearly always all are clicks, and one look at all is cheaper.
             are_clicks = Columns.from_rows([each.part.rows for each in queued]).click.all()
             terms = terms._replace(takes_impressions=bool(are_clicks))
+        are_all_own = not queued or self._owns([each.part for each in queued])
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
+            if not (are_all_own or self._owns([part])):
+                self.misrouted += 1
+                admitted = Admitted(b"", 0, np.full(part.count, Outcome.REFUSED, np.uint8), MISROUTED)
             if senders and part.max_time > time:
                 for newest in _newest_of_runs(part, time, senders.horizon(now)):
                     senders.hear(newest, now)
@@ -154,6 +165,9 @@ class Intake:
                 self.answer(submission, Result("unconfirmed"))
         self._written.clear()
         self.bytes, self._credits = 0, Credits()
+
+    def _owns(self, parts: list[Part]) -> bool:
+        return self.share is None or are_in_share(Columns.from_rows([part.rows for part in parts]), self.share)
 
     def _append(self, leader: Leader, now: Now, time: int, group: _Group) -> None:
         rows = b"".join([admitted.rows for admitted, _ in group])

@@ -198,7 +198,7 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
     await _let_leader_open(partition, state)
     if state.following.released <= history.opened:
         state.keys = loader.loaded(refolded)
-    state.refolded, state.opened = refolded, history.opened
+    state.refolded, state.opened, partition.intake.share = refolded, history.opened, history.lineage.share
     return fold
 
 
