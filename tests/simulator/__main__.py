@@ -5,12 +5,13 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.simulator import going_back
+from tests.simulator import going_back, upsets
 from tests.simulator.run import simulate
 
 
 def _simulate(options, seed):
-    return simulate(seed, going_back.story if options.going_back else None, options.serving, options.spread)
+    story = going_back.story if options.going_back else upsets.STORIES.get(options.upsets)
+    return simulate(seed, story, options.serving, options.spread)
 
 
 def _summarise(options, seed):
@@ -39,6 +40,7 @@ def main():
     parser.add_argument(
         "--going-back", action="store_true", help="take a log's disks back amid resizes, and trust them"
     )
+    parser.add_argument("--upsets", choices=upsets.STORIES, help="add the faults that are hardest on spread partitions")
     options = parser.parse_args()
     if options.seed is not None:
         print(_simulate(options, options.seed).oracle.seen)

@@ -33,7 +33,7 @@ class Faults:
         chosen = random.sample(kinds, random.randint(2, len(kinds)))
         if self.jump_most_clocks in chosen:  # The clock that is left could not outvote another wrong one.
             chosen = [kind for kind in chosen if kind not in (self.skew, self.jump_one_machine)]
-        gap = random.choice([1.0, 2.5, 6.0])
+        chosen, gap = self.amend(chosen), random.choice([1.0, 2.5, 6.0])
         async with asyncio.TaskGroup() as tasks:
             if world.starts_skewed and self.jump_most_clocks not in chosen:
                 tasks.create_task(self.skew(None, [-30 * DAY_MS, 30 * DAY_MS]))
@@ -45,6 +45,10 @@ class Faults:
                 self._backups[name] = world.disks[name].backup()
                 tasks.create_task(random.choice(chosen)(self._victim()))
         world.announce()
+
+    def amend(self, chosen):
+        """Lets a story have other kinds than those that the seed has chosen."""
+        return chosen
 
     def _victim(self):
         leader = self.random.choice(list(self.world.routes.values())).leader

@@ -25,33 +25,35 @@ class ForgivingSender(Sender):
             await super().send(events)
 
 
-async def story(world):
+async def story(world, meanwhile=asyncio.sleep):
+    """`meanwhile` passes the time after each wish for a resize."""
     random, home = world.random, partition_of(ADVERTISERS[0], world.settings.partitions)
     sender = ForgivingSender(world)
     world.collect = lambda names: None  # Disks that go back have their old files again.
     async with asyncio.TaskGroup() as tasks:
         sending = tasks.create_task(sender.run(float("inf")))
         for _ in range(random.choice([1, 1, 2])):
-            await _resize_for_a_while(world, home)
+            await _resize_for_a_while(world, home, meanwhile)
             open_stripes = layouts.read(world.documents, home).stripes if world.retires_slowly else ()
             log = random.choice(open_stripes) if open_stripes and random.random() < 0.5 else home
             old = images_of(world, log)
-            await _resize_for_a_while(world, home)
+            await _resize_for_a_while(world, home, meanwhile)
             await go_back(world, log, old, restarts_nodes=random.random() < 0.5, ends_step=log != home)
             await asyncio.sleep(random.choice([0, 0.3, 5]))
         sending.cancel()
     await _until(world, lambda: _is_settled(world, home))
+    world.oracle.check_receipts(home, world.processes[world.routes[home].leader].partitions[home].timeline)
     await _check_counts(world)
     await sender.send(sender.sent)
     await asyncio.sleep(random.choice([0, 65]))
     await _check_counts(world)
 
 
-async def _resize_for_a_while(world, home):
+async def _resize_for_a_while(world, home, meanwhile):
     for _ in range(world.random.randint(1, 2)):
         if world.random.random() < 0.8:
             stripes.wish(world, home, world.random.choice(stripes.COUNTS))
-        await asyncio.sleep(world.random.uniform(0, world.random.choice([2, 6, 15])))
+        await meanwhile(world.random.uniform(0, world.random.choice([2, 6, 15])))
 
 
 async def go_back(world, log, images, restarts_nodes, ends_step=False):

@@ -91,6 +91,10 @@ class Merger:
         for time, stripe, position in self._acknowledged[home]:
             require(time >= as_of or position <= reached.get(stripe, 0), "P4: as_of has passed a saved event", stripe)
 
+    def places(self, home):
+        """The positions that it has given its stripes' events."""
+        return {at for stripe, places in self._places.items() if home_of(stripe) == home for at in places.values()}
+
     def lose_after(self, log, end):
         """An operator has given up the log's later records."""
         home = home_of(log)

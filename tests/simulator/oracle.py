@@ -1,11 +1,15 @@
 """Checks the promises against the log as it was first applied, with a plain recount of its own."""
 
+import contextlib
 import json
 from collections import Counter, defaultdict
 
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
+from kestrel.errors import Conflict
+from kestrel.partition import receipts
+from kestrel.partition.submit import Archived
 from kestrel.timeline.records import Configure, decode_record
 from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import parse_minute
@@ -46,6 +50,7 @@ class Oracle:
         self._by_version = {}
         self._timelines = {}
         self._ends = {}
+        self._receipts = []
         self._namesakes = defaultdict(list)
         """The records, by their events' identity."""
 
@@ -60,8 +65,11 @@ class Oracle:
             self._timelines = {
                 key: state for key, state in self._timelines.items() if key[0] != partition or key[1] <= end
             }
-            self.lose(home_of(partition), lambda position: position > end and not is_stripe(partition))
-            self.merger.lose_after(partition, end)
+            # A home's checkpoint may be ahead of its log. It has the rounds up to there, but not the home's own events.
+            reach = end if is_stripe(partition) else route.loss.reach
+            kept = {position for position in self.merger.places(partition) if position <= reach}
+            self.lose(home_of(partition), lambda at: at > end and at not in kept and not is_stripe(partition))
+            self.merger.lose_after(partition, reach)
             self.settings.lose_after(partition, end)
         elif max(self.entries[partition], default=0) > end:
             self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
@@ -141,12 +149,21 @@ class Oracle:
         self.records[partition].append(earlier[-1])
 
     def acknowledged(self, partition, event, position):
+        self._receipts.append((Archived(partition, position), event))
         if is_stripe(partition):
             return self.merger.acknowledged(partition, event, position)
         namesakes = self._namesakes[identity(event)]
         held = any(at <= position and other["time"] == event["time"] for at, other, *_ in namesakes)
         require(held, "P1: an acknowledged event is not in the log", event, position)
         self.told[partition] = max(self.told[partition], position)
+
+    def check_receipts(self, home, timeline):
+        """Each acknowledgement stands for a receipt. None may call an event saved that has been lost."""
+        for receipt, event in self._receipts:
+            with contextlib.suppress(Conflict):
+                if home_of(receipt.partition) == home and receipts.archived(timeline, receipt) >= receipt.position:
+                    held = any(other["time"] == event["time"] for _, other, *_ in self._namesakes[identity(event)])
+                    require(held, "P1: a receipt calls a lost event saved", receipt, event)
 
     def recount(self, partition, advertiser, minute, epoch, through, late_too=True):
         rules, clicks, counts = self.rules[epoch], Counter(), defaultdict(lambda: [0, 0, 0, 0])

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from kestrel.billing import filing
 from kestrel.billing import leader as clerk
+from kestrel.cluster.distances import Distances
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import shares
@@ -109,6 +110,8 @@ async def keep(node, partition):
 
 
 class Network:
+    name = property(lambda self: self.process.name)
+
     def __init__(self, world, process):
         self.world, self.process = world, process
         self.handlers = {}
@@ -176,7 +179,7 @@ class View:
         self.world, self.process = world, process
         self.settings, self.cluster = world.settings, world.cluster
         self.routes, self.plans, self.documents = {}, {}, {}
-        self._callbacks = []
+        self.distances, self._callbacks = Distances(), []
         self.refresh()
 
     def on_change(self, callback):

@@ -131,7 +131,7 @@ async def _beside_dashboards(world, tell):
         reading.cancel()
 
 
-async def _story(world, operate=operate):
+async def _story(world, operate=operate, faults=Faults):
     async with asyncio.TaskGroup() as tasks:
         readers = [tasks.create_task(Reader(world).run()) for _ in range(2)]
         readers.append(tasks.create_task(Reader(world).chase_old_leaders()))
@@ -143,7 +143,7 @@ async def _story(world, operate=operate):
         changing = [settings.inject(world, FAULTS_S)] if world.changes_settings else []
         failing = [failing_calls.inject(world, FAULTS_S)] if world.calls_fail else []
         spreading = [stripes.inject(world, FAULTS_S)] if world.spreads else []
-        await asyncio.gather(Faults(world).run(FAULTS_S), *losing, *changing, *failing, *spreading)
+        await asyncio.gather(faults(world).run(FAULTS_S), *losing, *changing, *failing, *spreading)
         epoch = await operator
         deadline = world.loop.time() + HEALED_S
         while not (sender.done() and _settled(world, epoch)):
