@@ -23,7 +23,7 @@ Without the operator's order, the partition waits.
 ## Fix
 
 The published layout survives in the metadata store, and names the newer stripes. If it is older than an accepted loss, and names stripes that the home has
-never opened, the home logs `Reclaimed` for them. That is a plan which is draining already, so the usual moves of a resize follow: the home archives what it
+never opened, the home logs `Reclaimed` for them ([since replaced](bug-620-recovery-needed-level-6.md)). That is a plan which is draining already, so the usual moves of a resize follow: the home archives what it
 has, and opens them. Like every stripe from before the loss they are *broken*. They take no more events, are gathered from their last `Released`, are archived and counted again, and are replaced.
 
 A layout can name two such sets, since `Opened` is committed before it is published. The older set comes first. A set that was only planned is opened too, and holds nothing.

@@ -6,10 +6,13 @@
 
 **Fix.** From such a loss until the next layout, they count as open logs (`ClusterView.open_routes`). Status lists them as `retiring`, and `trust-disks`, `cluster wait` and `/readyz` see them.
 
-**Wrong guess.** I expected [the return to one log](bug-535-two-machines-refuse-impressions.md) to cover this too. It does only if the home itself has lost nothing.
+Such a stripe may not have synced one record, and an order never let empty disks outvote an absent one. It now does for a planned stripe of which the store has witnessed nothing.
+
+**Wrong guesses.** The script held once without that second change, and I took the bug for fixed. It then failed six times in a row.
+I also expected [the return to one log](bug-535-two-machines-refuse-impressions.md) to cover this too. It does only if the home itself has lost nothing.
 
 **Rejected.** Letting the home's order cover them. They may hold saved events, so an operator should see what is at stake.
 
 **Cost.** They show only once the home has gone on, so the order may have to be given twice.
 
-**Test.** `tests/control/test_planned_stripes.py`.
+**Test.** `tests/control/test_planned_stripes.py`, and `test_an_order_brings_back_a_planned_stripe_that_holds_nothing` in `tests/simulator/test_recovering_stripes.py`.

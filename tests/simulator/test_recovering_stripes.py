@@ -7,15 +7,18 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.control import api
 from kestrel.control.messages import AskHoldings
 from kestrel.errors import Unreachable
 from kestrel.log.messages import Fitness
 from kestrel.timeline.records import Cutover
+from kestrel.timeline.stripes import stripe_number
 from kestrel.times import format_time
 from tests.simulator import stripes
 from tests.simulator.disasters import images_of, kill_all, restart_on
+from tests.simulator.disk import Image
 from tests.simulator.going_back import go_back
 from tests.simulator.process import Network, Process
 from tests.simulator.run import simulate
@@ -186,3 +189,23 @@ def test_a_cut_link_between_a_home_and_a_stripe_moves_a_leader():
     call, name = Network.call, property(lambda network: network.process.name)
     with patch.multiple(Network, call=refusing, name=name, create=True):
         simulate(SEED, story)
+
+
+def test_an_order_brings_back_a_planned_stripe_that_holds_nothing():
+    async def story(world):
+        scene, log = SpreadScene(world), stripe_number(0, 1)
+        await scene.send("a")
+        stripes.wish(world, scene.number, 1)
+        while not (log in world.routes and (dead := world.routes[log].leader)):
+            await asyncio.sleep(0.001)
+        kill_all(world)
+        for name in sorted(set(world.names) - {dead}):
+            world.disks[name].images[log] = Image()
+            world.start(name)
+        await asyncio.sleep(10)
+        assert world.routes[log].term == 2
+        world.plans[log] = replace(world.plans[log], trust_disks_in_term=2)
+        world.announce()
+        await until(lambda: world.routes[log].term > 2)
+
+    simulate(SEED, story)

@@ -198,8 +198,12 @@ class Candidate:
         return [node for node in left if node in route.nodes and node not in self._replies]
 
     def _worth_trusting(self) -> bool:
-        """Empty disks never outvote a replica that is merely slow to answer: the partition would begin again."""
-        return self._longest()[1].last > 0 or self._replies.keys() >= set(self.replica.route.nodes)
+        """Empty disks never outvote a replica that is merely slow to answer: the partition would begin again.
+
+        A planned stripe's may simply be new, unless the metadata store knows of a record.
+        """
+        may_be_new = self.replica.is_planned and not self._witness.least_end(self.replica.route)
+        return may_be_new or self._longest()[1].last > 0 or self._replies.keys() >= set(self.replica.route.nodes)
 
     def _longest(self) -> tuple[str, Fenced]:
         return max(self._replies.items(), key=lambda reply: reply[1].last)

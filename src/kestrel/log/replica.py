@@ -71,6 +71,8 @@ class Replica:
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
         """Set by the host."""
+        self.is_planned = False
+        """Set by the host during a takeover: this is a stripe that is not known to have opened."""
         self.has_defect = False
         """Set by the host: it fails as a leader, and would do no harm as a follower."""
         self.eligible = True

@@ -41,7 +41,7 @@ from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
-from kestrel.timeline.stripes import Barrier, Stripe, is_stripe
+from kestrel.timeline.stripes import Barrier, Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
@@ -413,6 +413,8 @@ class Partition:
         replica.level = timeline.level
         if timeline.spread.serials or layouts.concern(self.node.view.documents, self.number):
             replica.whole_until = timeline.archived_time
+        if replica.candidate and is_stripe(self.number):
+            replica.is_planned = self.number in layouts.read(self.node.view.documents, home_of(self.number)).planned
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:

@@ -347,15 +347,6 @@ class Planned(_Record, frozen=True):
     stripes: tuple[int, ...]
 
 
-@levels.new
-class Reclaimed(_Record, frozen=True):
-    """Lost records may have opened these stripes. They are to be opened again, so that their events are archived."""
-
-    stripes: tuple[int, ...]
-    plan: int
-    """A position from before the loss, which stands for their `Planned` record."""
-
-
 @levels.since_5
 class Unplanned(_Record, frozen=True):
     """The present logs stay after all."""
@@ -442,7 +433,7 @@ class Released(_Record, frozen=True):
     through_time: int = 0
 
 
-_ResizeRecord = Planned | Reclaimed | Unplanned | Drained | Opened
+_ResizeRecord = Planned | Unplanned | Drained | Opened
 _StripeRecord = Gathered | Announced | Passed | Recounted | SealedStripes | Adopted | Released
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | ExemptLogged | AcceptUnjudged

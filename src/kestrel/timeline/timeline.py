@@ -62,7 +62,6 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Restore: backups.restore,
     records.Level: upgrades.raise_level,
     records.Planned: stripes.plan,
-    records.Reclaimed: stripes.reclaim,
     records.Unplanned: stripes.drop_plan,
     records.Drained: stripes.drain,
     records.Opened: stripes.open_stripes,

@@ -166,13 +166,6 @@ def plan(timeline: Prefix, record: records.Planned) -> bool:
     return True
 
 
-def reclaim(timeline: Prefix, record: records.Reclaimed) -> bool:
-    spread = timeline.spread
-    spread.resize = Resize(record.plan, record.stripes, draining=True)
-    spread.serials = max(spread.serials, *(number // MOST_HOMES for number in record.stripes))
-    return True
-
-
 def drop_plan(timeline: Prefix, record: records.Unplanned) -> bool:
     if timeline.spread.resize is None or timeline.spread.is_draining:
         return False
