@@ -18,3 +18,6 @@
 A damaged log's remnant still keeps its files, but doesn't grow. Until `finish-upgrade`, the bug remains.
 
 **Tests.** `tests/storage/test_carrying.py`, which also runs the random power cuts and damage of `test_recovery.py` among copies.
+
+**On real nodes.** The first case held in 3 runs of 3, with logs of at most 737 MiB on disks of 1,100. In a fourth, the stuck partition saved 567 events too, and all nodes were killed at the end: each event was counted once.
+The history check passed once with `--spread` (seed 544), on a copy that carried every entry after a few seconds.
