@@ -36,20 +36,15 @@ still counts as a hang.
 
 A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).
 
-## Since 0.6.0
+## Still open: live events wait for the hook
 
-**What remained.** Live events waited for that hook, up to 10 s, when a rule came into force and after each takeover. The worker that
-tries them opened a plugin only when the first event needed it.
+They wait up to 10 s, when a rule comes into force and after each takeover. `tests/known_bugs/test_323_events_wait_for_a_hook.py` shows it.
 
-**Fix.** Every node with a replica keeps the plugins of its epochs, and of the newest order, open in that worker. If the worker is in use,
-a second process opens them, and then takes its place. A leader logs `Prepare` only afterwards.
+**An attempt that was undone** is commit `9e485c4d`. Every replica kept its plugins open in the worker that tries events. If that worker was in use, a second one opened them and took its place.
+Its test passed, but a model that tested it found two faults:
 
-**Rejected.** Opening ahead in the same worker only moves the wait, since the events under the old rules queue behind it.
+- To choose the plugins, the node called each rule on its own loop, without the epoch's suspensions. A node that restarted under a suspended rule then hung for as long as the rule did.
+  That is worse than the wait.
+- Older epochs' plugins were left out, and each exchange of workers closed them. One late event held all live ones up for 5.8 s.
 
-**Cost.** Each replica holds the plugin's data, twice during a change. New rules come into force later, by the hooks of the old and
-the new plugins. With a plugin's definition, hooks run twice, so that each further child inherits the data. None of this was measured.
-
-**What is left.** Events still wait on a node or worker that has just started. A home doesn't wait for its stripes' nodes, which begin at the
-same order, so a stripe's events wait for as long as its node is slower.
-
-**Test.** `test_no_event_waits_for_an_open_hook_under_new_rules_or_after_a_takeover` in `tests/node/test_slowly_loading_rules.py`.
+A next attempt must call plugins only in the sandbox, and keep those of the whole schedule. It would make every replica hold all their data.

@@ -43,8 +43,7 @@ runs on a busy machine, and the first two rows were run in turn. No run exempted
 The second row was a surprise. Leaders that had not opened the plugin yet handed over to the node that took the order, which had.
 
 The wait that is left is probably on that node: it has the plugin open already, so its events go to the trial at once. They also wait
-once after a takeover. Opening a plugin ahead of need in a second worker removes both, and was built later: see
-[bug 323](bug-323-rule-loads-on-first-need.md).
+once after a takeover. Opening a plugin ahead of need in a second worker would remove both. That was not built.
 
 ## Tests
 

@@ -19,7 +19,7 @@ RULE_PARAMETER_NESTING = 64
 # One call of a custom rule may take this long, and this much more for each event.
 RULE_CALL_S = 0.25
 RULE_EVENT_S = 0.0001
-# Its `open` hook may take this long.
+# Its `open` hook may take this long. Live events can wait for it once in each process that tries them.
 RULE_OPEN_S = 10.0
 RULE_MEMORY_BYTES = 512 * MIB
 # A partition suspends a rule that has failed on more events than this in one epoch.

@@ -282,9 +282,6 @@ class Background:
     async def read(self, *job):
         return await self.run(*job)
 
-    async def set_up(self, lane, load, items):
-        pass
-
     def turn(self, lane, client, prompt=None):
         return contextlib.nullcontext()
 

@@ -20,12 +20,12 @@ from kestrel.epochs import orders, retention, staging
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
-from kestrel.epochs.opening_ahead import open_ahead
 from kestrel.epochs.orders import Order
 from kestrel.epochs.restating import compare_totals, restate_with_later
 from kestrel.errors import Conflict, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
+from kestrel.partition.screen import check_epoch
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
 from kestrel.stripes.resizing import make_room_for
@@ -49,13 +49,13 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
                 if order is due[-1]:
                     raise
             else:
-                if epoch.needs_screening():
-                    await open_ahead(node, epoch)
                 return await partition.propose(Prepare(epoch, needs_lists=True))
     if pending is None:
         return False
     number = pending.epoch.number
     if not state.able_to_recount and state.is_opening:
+        # The trial's worker opens the plugin meanwhile, before any event has to wait for that.
+        await node.workers.run("rules", check_epoch, pending.epoch)
         return False
     if not state.able_to_recount:
         raise staging.lacking(node, pending.epoch)

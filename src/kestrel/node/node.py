@@ -40,7 +40,7 @@ from kestrel.control.effort import IDLE, LEAST_FREE, Efforts, FreeCores, Usage
 from kestrel.control.pulse import Pulse
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
-from kestrel.epochs import opening_ahead, recounting, staging
+from kestrel.epochs import recounting, staging
 from kestrel.errors import NotLeader, Unavailable
 from kestrel.files import ownership
 from kestrel.files.files import Files
@@ -234,7 +234,6 @@ class Node:
             "asking for the senders' time": partial(other_clocks.ask_senders, self),
             "asking for etcd's time": partial(other_clocks.ask_store, self),
             upgrading.DUTY: partial(upgrading.shut_out_previous_release, self),
-            opening_ahead.DUTY: partial(opening_ahead.keep_open, self),
             "releasing memory": release_now_and_then,
         }
         for name, duty in upkeep.items():

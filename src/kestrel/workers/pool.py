@@ -10,7 +10,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
-from typing import Any, Literal, NamedTuple, TypeVar, cast, get_args
+from typing import Any, Literal, TypeVar, cast, get_args
 
 from kestrel import python
 from kestrel.counting.threads import CannotFork
@@ -61,7 +61,6 @@ IDLE_EXIT_S = 180.0
 BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "ids", "lists", "compact", "audit"), 10.0
 """Their jobs come in bursts, leave much memory behind, and cache nothing that the next burst needs."""
 PREPARE_EVERY_S = 5.0
-SET_UP_AGAIN_S = 30.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
 """A process that has a job, and neither computes nor reads nor writes for this long, is replaced."""
@@ -247,23 +246,11 @@ class _Worker:
             self._turns.release()
 
 
-class _SetUp(NamedTuple):
-    process: _Process | None
-    tried: frozenset[bytes]
-    loaded: frozenset[bytes]
-    at: float
-
-    def covers(self, items: frozenset[bytes]) -> bool:
-        return items <= (self.tried if time.monotonic() < self.at + SET_UP_AGAIN_S else self.loaded)
-
-
 class Workers:
     def __init__(self, node: Host) -> None:
         self.node = node
         self._forks = ForkServer(node.files.store.root)
         self._lanes = {lane: _Worker(node, lane, self._forks) for lane in get_args(Lane)}
-        self._set_ups: dict[Lane, _SetUp] = {}
-        self._setting_up = asyncio.Lock()
 
     async def run(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
         """Calls `function(store, *arguments)` in the lane's process. The arguments are copied before this yields."""
@@ -312,33 +299,6 @@ class Workers:
         elif now > worker.prepared + PREPARE_EVERY_S:
             worker.prepared = now
             self.node.spawn(self._wake(worker))
-
-    async def set_up(self, lane: Lane, load: Callable[..., frozenset[bytes]], items: frozenset[bytes]) -> None:
-        """Sees that the lane's process has run `load`, a slow job that returns the items that it has loaded.
-
-        A lane that is in use goes on meanwhile: a new process does the job, and then takes its place.
-        """
-        async with self._setting_up:
-            old, last = self._lanes[lane], self._set_ups.get(lane)
-            is_in_use = last is not None and old.running is not None and last.process is old.running
-            if last and is_in_use and last.covers(items):
-                return self.prepare(lane)
-            spare = worker = _Worker(self.node, lane, self._forks) if is_in_use else old
-            try:
-                loaded = await worker.run(wire.pack((load, (items,))))
-                self._set_ups[lane] = _SetUp(worker.running, items, loaded, time.monotonic())
-                self._lanes[lane], spare = worker, old
-            finally:
-                if is_in_use:
-                    self.node.spawn(self._end(spare))
-
-    async def _end(self, worker: _Worker) -> None:
-        """After the jobs that it has."""
-        try:
-            await asyncio.wait([self.node.spawn(self._wake(worker))], timeout=HUNG_S)
-        finally:
-            if process := worker.running:
-                process.kill()
 
     def _probe_if_one_is_silent(self) -> None:
         """One cause often hangs them all. Work that needs several lanes would otherwise wait for each in turn."""
