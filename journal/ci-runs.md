@@ -11,7 +11,7 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `f7911baa` | None of 6,252 failed, on 10 workers and without CI's other stages | | |
 | `6a0481f4` | 2 failed | `backup/test_round_trip.py` | Its backup of "a newer Kestrel" had format 5, which level 6 writes. |
 | | | `control/test_coordination.py` | [Bug 622](bug-622-trimming-dropped-old-fields.md). A pause for garbage collection was my wrong first guess: those took at most 0.42 s. |
-| `872f64bf` | 17 failed | 13 in `storage/test_failing_calls.py` and `node/test_unreadable_log.py` | Their hook overwrote the default of a new argument of the log, so no node started. |
+| `36ffc245` | 17 failed | 13 in `storage/test_failing_calls.py` and `node/test_unreadable_log.py` | Their hook overwrote the default of a new argument of the log, so no node started. |
 | | | `backup/test_updates.py`, `dashboard/test_failures.py` | They need a cluster that goes back unnoticed, and the machine's memory now notices. They clear it, as a power cut would. |
 | | | `gateway/test_cluster.py` | It didn't know of a new endpoint for ingest tokens. |
 | | | `simulator/fleet/test_stripes.py` | A fix in `644bb3be` asked every replica for a missing file, so planned stripes all took runs from the overloaded holders. Runs are now exempt. 13 seeds of 16 failed before, and none after. |

@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from msgspec.json import encode
 from msgspec.structs import replace
 
+from kestrel.limits import TRANSIT_S
 from kestrel.serving.render import Moment, Tally, Watermark
 from kestrel.serving.source import CursorAhead, check_cursor
 from kestrel.serving.stream import difference
@@ -19,8 +20,8 @@ from tests.serving.world import World
 
 def test_time_spent_on_the_way_makes_a_message_stale() -> None:
     moment = Moment(Watermark(20, 0, 0, 0, age_ms=1000), began=100)
-    assert b'"stale":false' in moment.fields(101.9)
-    assert b'"stale":true' in moment.fields(102.1)
+    assert b'"stale":false' in moment.fields(101.9 - TRANSIT_S)
+    assert b'"stale":true' in moment.fields(102.1 - TRANSIT_S)
 
 
 def test_a_cursor_from_lost_records_is_refused_although_the_log_has_passed_it() -> None:
