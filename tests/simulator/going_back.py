@@ -44,7 +44,8 @@ async def story(world, meanwhile=asyncio.sleep):
     await _until(world, lambda: _is_settled(world, home))
     world.oracle.check_receipts(home, world.processes[world.routes[home].leader].partitions[home].timeline)
     await _check_counts(world)
-    await sender.send(sender.sent)
+    async with asyncio.timeout(2 * PATIENCE_S):
+        await sender.send(sender.sent)
     await asyncio.sleep(random.choice([0, 65]))
     await _check_counts(world)
 

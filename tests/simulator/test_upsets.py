@@ -1,0 +1,68 @@
+"""The promises hold through the faults that are hardest on spread partitions, and those faults show planted bugs."""
+
+from unittest.mock import patch
+
+import pytest
+
+from kestrel.errors import NotLeader
+from kestrel.partition.partition import Partition
+from kestrel.stripes import warming
+from kestrel.timeline.stripes import Stripe
+from tests.simulator import upsets
+from tests.simulator.checking import Broken
+from tests.simulator.run import simulate
+
+
+@pytest.mark.parametrize("seed", [2, 3, 1007])
+@pytest.mark.parametrize("story", upsets.STORIES)
+def test_the_promises_hold_and_saving_and_closing_go_on(story, seed):
+    simulate(seed, upsets.STORIES[story])
+
+
+def a_leader_that_resumes_before_applying_its_records():
+    return patch.multiple(
+        Partition,
+        _may_serve=lambda self: self.state.position >= self.replica.route.start,
+        _disown=lambda self, entry: self.intake.folded(entry, None, 0, 0),
+    )
+
+
+def a_stripe_that_hides_what_it_has_dropped():
+    return patch.object(Stripe, "lost_by_dropping", lambda *_: ())
+
+
+def a_home_that_gives_no_history_to_a_stripe_ahead_of_it():
+    def doubting(partition, request):
+        if partition.timeline.archived < request.released:
+            raise NotLeader("it takes itself for deposed")
+        return history(partition, request)
+
+    history = warming._history
+    return patch.object(warming, "_history", doubting)
+
+
+def a_home_that_never_complains_of_a_cut_link():
+    return patch("kestrel.cluster.leaders.complain")
+
+
+@pytest.mark.parametrize(
+    ("bug", "story", "first_seed", "symptom"),
+    [
+        (a_leader_that_resumes_before_applying_its_records, upsets.passing, 9, ("P1", "P3", "P4")),
+        (a_stripe_that_hides_what_it_has_dropped, upsets.trusting, 2, "P1: a receipt"),
+        (a_home_that_gives_no_history_to_a_stripe_ahead_of_it, upsets.trusting, 2, "no progress"),
+        (a_home_that_never_complains_of_a_cut_link, upsets.lasting, 1007, "N4"),
+    ],
+)
+def test_a_planted_bug_is_caught(bug, story, first_seed, symptom):
+    """An outdated first seed costs only time."""
+
+    def shows(seed):
+        try:
+            simulate(seed, story)
+        except (Broken, TimeoutError) as error:
+            return str(error).startswith(symptom)
+        return False
+
+    with bug():
+        assert any(map(shows, range(first_seed, first_seed + 60)))
