@@ -27,9 +27,11 @@ def forbidden(events, case):
 def test_it_is_given_up_only_for_events_that_cannot_be_refused(monkeypatch):
     monkeypatch.setattr(screening, "_sandbox", sandbox.Sandbox())
     monkeypatch.setattr(limits, "RULE_OPEN_S", 0.1)
+    monkeypatch.setattr(sandbox, "HUNG_S", 3600.0)
     trial = Epoch(2, Rules(custom={"silent": {}})), columns_of([event()]), 0, END_OF_TIME, 40
     with pytest.raises(Unavailable, match="took too long, whatever the event"):
         screening.screen(*trial)
+    monkeypatch.setattr(sandbox, "_fork", lambda: pytest.fail("the next job waited for it again"))
     (finding,) = screening.screen(*trial, are_saved=True)
     assert isinstance(finding, screening.Hopeless) and finding.records is None
 

@@ -47,6 +47,43 @@ def test_a_rule_that_fails_on_every_event_is_suspended_unless_another_leader_can
     simulate(SEED, story)
 
 
+def test_one_nodes_fault_suspends_no_rule_however_long_its_trials_take():
+    async def story(world):
+        def attempt(*_):
+            if OWNER.get().name == sick:
+                raise sandbox._no_verdict(custom_rule.NAME, sandbox.Fault.HUNG)
+            return sandbox.Trial(None)
+
+        async def queue(process, lane, function):
+            await asyncio.sleep(25 if (process.name, lane) == (sick, "rules") else 0)
+
+        scene = await spread_scene(world, with_custom_rule=True)
+        await asyncio.sleep(3)
+        await send(scene, "a")
+        await soon(has_gathered(world, 1))
+        sick = world.routes[scene.timeline.spread.stripes[0].number].leader
+        with patch.object(custom_rule.Sandbox, "attempt", attempt), jobs_go_through(queue):
+            await send(scene, "b")
+            await soon(has_gathered(world, 2), 40)
+        assert not scene.timeline.unjudged()
+
+    simulate(SEED, story)
+
+
+def test_a_leader_that_none_relieves_suspends_the_rule_in_the_end():
+    async def story(world):
+        scene = await spread_scene(world, with_custom_rule=True)
+        await send(scene, "a")
+        await soon(has_gathered(world, 1))
+        hung = sandbox._no_verdict(custom_rule.NAME, sandbox.Fault.HUNG)
+        with patch.object(custom_rule.Sandbox, "attempt", side_effect=hung), patch.object(Partition, "give_way"):
+            await send(scene, "b")
+            await soon(has_gathered(world, 2), 70)
+        assert scene.timeline.unjudged()
+
+    simulate(SEED, story)
+
+
 def test_a_leader_whose_plugin_cannot_open_gives_way_at_once():
     async def story(world):
         def supports_all(epochs):

@@ -45,6 +45,8 @@ CRASH_REPEATS = 3
 CONTROL_S = 4 * limits.RULE_CALL_S
 STALLED_S = 30.0
 """A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
+HUNG_S = 5.0
+"""A plugin that hung as it opened is not tried again for this long, or each waiting job would take as long again."""
 DEFINITIONS = 16
 
 _definitions: dict[int, Definition] = {}
@@ -92,6 +94,7 @@ class Sandbox:
         """In the present child."""
         self._ever_opened: set[_Call] = set()
         self._never_warmed_up: set[str] = set()
+        self._hung_until: dict[bytes, float] = {}
 
     def bind(self, epoch: Epoch, caps: bool) -> tuple[int, dict[str, Any], bool]:
         """The parameters for trying its plugin's definition, and its `clicker` too if it `caps`."""
@@ -148,7 +151,11 @@ class Sandbox:
         return trial
 
     def _require_open(self, name: str, parameters: Any) -> None:
+        if time.monotonic() < self._hung_until.get(key := msgspec.json.encode((name, parameters)), 0.0):
+            raise _no_verdict(name, Fault.HUNG)
         if (trial := self.open(name, parameters)).fault:
+            if trial.fault is Fault.HUNG:
+                self._hung_until[key] = time.monotonic() + HUNG_S
             raise Unavailable(trial.error) if trial.error else _no_verdict(name, trial.fault)
 
     def _run(self, call: _Call, seconds: float) -> Trial:

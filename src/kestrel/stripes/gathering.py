@@ -59,6 +59,7 @@ class Gatherer:
         self._busy_s = self._busy_until = 0.0
         self._stretch_bytes = COUNTS_BYTES // max(1, len(partition.timeline.spread.stripes))
         self._told: dict[int, _Told] = {}
+        self._hopeless: set[tuple[str, str]] = set()
         self._rules_key: object = None
         self._schedule: object = None
         self._rules: tuple[RulesVersion, bytes] = (0, 0), b""
@@ -107,6 +108,7 @@ class Gatherer:
         if failure := next((each.failure for each in reports if each.failure), None):
             await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
             raise Unavailable(failure.cause)
+        self._hopeless.clear()
         reports = _up_to_first_suspension(reports)
         is_complete, pending = all(each.is_complete for each in reports), [each.pending for each in reports]
         adding_from = self._node.now().monotonic
@@ -142,11 +144,15 @@ class Gatherer:
             b"" if told.rules == version and len(extracted) > REPEATED_BYTES else extracted,
             None if told.stamp == released.stamp else released,
             min(self._stretch_bytes, SCREENED_BYTES if may_screen(timeline) else STRETCH_BYTES),
+            tuple(sorted(self._hopeless)),
         )
 
     async def _ask(self, request: AskStretch) -> Report:
         told = self._told.pop(number := request.stripe.number, _Told())
         report = await self._call(request)
+        if report.failure and report.hopeless:
+            self._hopeless.update(report.hopeless)
+            raise Unavailable(report.failure.cause)
         stamp = request.released.stamp if request.released and report.has_released else told.stamp
         self._told[number] = _Told(request.rules_version, stamp)
         return report

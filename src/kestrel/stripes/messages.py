@@ -12,6 +12,8 @@ from kestrel.timeline.stripes import Barrier, Stretch, Stripe
 from kestrel.topics import topic
 
 RulesVersion = tuple[int, int]
+Hopeless = tuple[tuple[str, str], ...]
+"""Custom rules that fail whatever the event, each with the node on which it does."""
 
 STRETCH_BYTES = 64 * MIB
 """A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
@@ -36,6 +38,8 @@ class AskStretch(Struct, frozen=True):
     """None if the stripe has logged it."""
     most_bytes: Annotated[int, levels.NEW] = STRETCH_BYTES
     """Of the stretch's events, unless its first entry has more."""
+    hopeless: Annotated[Hopeless, levels.NEW] = ()
+    """What stripes have reported since the last round."""
 
 
 class Report(Struct, frozen=True):
@@ -47,3 +51,4 @@ class Report(Struct, frozen=True):
     pending: bytes | None = b""
     """The counts under the pending epoch. None if the stripe can't screen or count under it yet."""
     failure: Failure | None = None
+    hopeless: Annotated[Hopeless, levels.NEW] = ()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Iterator
+from functools import partial
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -22,7 +23,7 @@ from kestrel.slowpath.untried import append_unserved
 from kestrel.storage.store import Unfetchable
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import AskStretch, Report
-from kestrel.stripes.rules import Batch, Rules
+from kestrel.stripes.rules import Batch, Rules, RulesFailHere
 from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
 
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 DUTY = "reporting to its partition"
 FAILING_S = 5.0
 """The whole partition waits for each stripe. So a leader whose reports have failed for this long gives way."""
+UNRELIEVED_S = 60.0
+"""If none has taken over by then, its word alone suspends a rule."""
 HOLD_S = 0.07
 """The answer waits this long at most for the events that have arrived. Otherwise they would wait for a whole round."""
 
@@ -70,7 +73,11 @@ class Reporter:
                 partition.give_way(f"this node could not report to its partition, so it lets others lead: {error}")
             if isinstance(error, Unfetchable):
                 return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
-            return Unavailable(f"log {partition.number}: {troubles[DUTY]}")
+            cause = f"log {partition.number}: {troubles[DUTY]}"
+            if isinstance(error, RulesFailHere):
+                hopeless = tuple((rule, self._node.name) for rule in error.rules)
+                return Report(Stretch(partition.number, 0, 0), failure=Failure(cause), hopeless=hopeless)
+            return Unavailable(cause)
         troubles.clear(DUTY)
         rounds.failing_since = None
         return outcome
@@ -159,11 +166,18 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     verdicts, batches, late = state.verdicts(start.position), [], 0
     for entry in entries_of_events(partition, start.position, through):
         flags, columns = verdicts[entry.position], state.take_decoded(entry.position)
-        batches.append(Batch(entry.payload, np.logical_not(flags), entry.time, columns))
+        batches.append(Batch(entry.payload, np.logical_not(flags), columns))
         late += int(np.count_nonzero(flags & LATE))
-    counts = await rules.count(batches)
+    counts = await rules.count(batches, partial(_may_suspend, partition, request))
     stretch = replace(stretch, late=late, exempt=tuple(counts.exempt))
     return replace(report, stretch=stretch, counts=counts.current, pending=counts.pending)
+
+
+def _may_suspend(partition: Partition, request: AskStretch, rule: str) -> bool:
+    """It fails here whatever the event. A second node must have found the same, if any can try."""
+    node, since = partition.node, partition.rounds.failing_since
+    is_unrelieved = since is not None and node.now().monotonic > since + UNRELIEVED_S
+    return is_unrelieved or any(name == rule and other != node.name for name, other in request.hopeless)
 
 
 def stretch_limit(state: StripeState, request: AskStretch) -> int:

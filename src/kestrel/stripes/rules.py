@@ -5,7 +5,7 @@ So rules are no part of a stripe's log. If they change before the stretch is log
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -33,9 +33,6 @@ from kestrel.troubles import RETRY_S
 
 UNPLACED = END_OF_LOG // 2
 """Stands for the position of a stretch's first event. Suspensions cover it, and no exemption of one record does."""
-SUSPEND_AFTER_MS = 15_000
-"""A stripe's events are saved before they are screened, so they can't be refused. A rule that fails whatever the event
-is suspended once they have waited this long. The leader gives way before that, in case its node is the cause."""
 
 
 class Batch(NamedTuple):
@@ -44,7 +41,6 @@ class Batch(NamedTuple):
     rows: Rows
     counted: Mask
     """Which of the events are neither late nor duplicates."""
-    saved_at: int
     decoded: Columns | None
 
 
@@ -52,6 +48,14 @@ class Counts(NamedTuple):
     current: bytes
     pending: bytes | None
     exempt: Exemptions
+
+
+class RulesFailHere(Unavailable):
+    """Whatever the event. This node may be the cause."""
+
+    def __init__(self, rules: Sequence[str]) -> None:
+        super().__init__(f"custom rule {rules[0]!r} hangs or crashes here, whatever the event")
+        self.rules = rules
 
 
 def extract(timeline: Timeline) -> bytes:
@@ -89,10 +93,11 @@ class Rules:
     async def compile(self) -> None:
         self._compiled = await self._compile(self._timeline.schedule)
 
-    async def count(self, batches: Sequence[Batch]) -> Counts:
+    async def count(self, batches: Sequence[Batch], may_suspend: Callable[[str], bool]) -> Counts:
+        """The events are saved, and can't be refused. So a rule that fails whatever the event must be suspended."""
         events = list(_decoded(batches))
         has_code = self._has_pending_code()
-        exempt = await self._try_custom_rules(batches, events, has_code)
+        exempt = await self._try_custom_rules(batches, events, has_code, may_suspend)
         while True:
             try:
                 counts = self._count(batches, events, exempt)
@@ -135,7 +140,7 @@ class Rules:
         return None
 
     async def _try_custom_rules(
-        self, batches: Sequence[Batch], events: Sequence[Columns], pending_too: bool
+        self, batches: Sequence[Batch], events: Sequence[Columns], pending_too: bool, may_suspend: Callable[[str], bool]
     ) -> Exemptions:
         timeline, now = self._timeline, self._node.now
         times = min(int(each.time.min()) for each in events), max(int(each.time.max()) for each in events)
@@ -146,8 +151,8 @@ class Rules:
         job = self._screen.job(timeline, scopes, parts, now().monotonic)
         findings = await self._node.workers.run("rules", run_job, job._replace(are_saved=True))
         hopeless = [each.rule for _, each in findings if isinstance(each, Hopeless)]
-        if hopeless and now().wall_ms < batches[0].saved_at + SUSPEND_AFTER_MS:
-            raise Unavailable(f"custom rule {hopeless[0]!r} hangs or crashes here, whatever the event")
+        if not all(map(may_suspend, hopeless)):
+            raise RulesFailHere(hopeless)
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
     def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:
