@@ -8,6 +8,9 @@ but the takeover cleared that mark. Saved events vanished, and status was health
 **Fix.** [Bug 503's note of commits](bug-503-newer-note-ignored.md) can't be outvoted: a takeover needs a log that reaches it (`vouching.lacks_remembered_commits`).
 If the other two have gone on before that machine answers, nothing can be held up any more. It then raises an alarm until its node is restarted.
 
+**Wrong guess.** A model that tested the fix started that machine 10 s late, and there was no alarm. The others had given the note's number to a new term.
+So the note now has a hash of the run that led. The alarm is still missed if the others have since gone beyond both the note's term and its position.
+
 **Rejected.** Waiting for whatever one machine had synced. A leader's last write often reaches no follower, so one lost disk would then need `trust-disks`.
 
 **Cost.** As for bug 503.

@@ -32,7 +32,7 @@ def log_with(notes):
 def gone_back(notes, route=ROUTE, commit=4):
     """Every disk has lost a fourth record, and only the machine of `b` has kept its memory."""
     before = replica("b", "b1", log_with(notes))
-    before.receive("a", Append(route, 3, commit, 1.0, [Entry(4, 1, 0, False, b"")]), NOW)
+    before.receive("a", Append(route, 0, commit, 1.0, [*ENTRIES, Entry(4, 1, 0, False, b"")]), NOW)
     before.poll(NOW)
     replica("b", "short run", log_with(notes)).poll(NOW)
     return {name: replica(name, f"{name}2", log_with(notes) if name == "b" else Log(ENTRIES)) for name in "abc"}
@@ -76,3 +76,14 @@ def test_a_lone_survivor_says_what_may_be_missing():
     alone.log.last_time = 5000
     talk({"b": alone}, 8)
     assert "events that were saved after 1970-01-01T00:00:05.000Z may be missing" in alone.waiting()
+
+
+@pytest.mark.parametrize("forgotten_term", [3, 4])
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_machine_that_starts_late_tells_its_term_from_another_of_that_number(notes, forgotten_term, is_lost):
+    gone_back(notes, route := replace(LATER_TERM, term=forgotten_term))
+    route = replace(LATER_TERM, voters=VACANT) if is_lost else route
+    late = replica("b", "b3", log_with(notes), route)
+    late.learn(replace(route, voters=(route.voters[0], Voter("b", "b3"), route.voters[2]), change=9), NOW)
+    late.poll(NOW)
+    assert late.lost_commits == is_lost

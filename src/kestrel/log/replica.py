@@ -6,6 +6,7 @@ The host feeds it messages, routes and the time, calls `poll`, and carries out `
 A fence needs no disk: only the incarnation named in a voter is ever counted, and a restart ends that incarnation.
 """
 
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -35,6 +36,14 @@ from kestrel.log.route import Plan, Route, Witness
 from kestrel.log.timing import Now
 
 _BEYOND_ANY_LOG = 2**53
+_TERMS = 2**32
+"""The note of commits has its term's mark above the term."""
+
+
+def _mark_of(route: Route) -> int:
+    """Tells terms of one number apart, by the run that leads. A store that has gone back uses numbers again."""
+    run = next((voter.incarnation for voter in route.voters if voter.node == route.leader), "")
+    return zlib.crc32(before_recovery(run).encode()) >> 1
 
 
 @dataclass(slots=True)
@@ -108,7 +117,11 @@ class Replica:
         self._earlier_runs = {progress.incarnation: progress for progress in log.remembered()}
         self._noted = (0, 0)
         """The term and position of this run's last `Progress`."""
-        self._commits = self._earlier_runs.pop(COMMITS, Progress(COMMITS, 0, 0))
+        noted = self._earlier_runs.pop(COMMITS, Progress(COMMITS, 0, 0))
+        mark, term = divmod(noted.term, _TERMS)
+        self._commits = Progress(COMMITS, term, noted.synced)
+        if log.term < term == route.term and route.start > 1 and mark not in (0, _mark_of(route)):
+            self._remember_commit(term - 1, noted.synced)  # Another term has been given that number.
         self._adopt()
         if (acknowledged := self._acknowledged_earlier() or 0) > log.last:
             # The disk has gone back. It gets a mark, since the machine's memory won't outlast a reboot.
@@ -192,8 +205,7 @@ class Replica:
             return
         if min(self._commits.term, route.term) > max(self.route.term, self.log.term):
             # That term's number may now be used again, for other records.
-            self._commits = Progress(COMMITS, self.route.term, self._commits.synced if self._voting_run() else 0)
-            self.log.remember(self._commits, keep=self._voting_run())
+            self._remember_commit(self.route.term, self._commits.synced if self._voting_run() else 0)
         old, candidate = self.route, self.candidate
         self.route, self.candidate = route, None
         if self.voting:
@@ -314,9 +326,15 @@ class Replica:
         noted = self._commits
         is_newer = (self.log.term, self.commit) > (noted.term, noted.synced)
         # A note of a later term is void once this run votes: the partition has gone on without that term.
-        if (is_newer or (noted.term > self.log.term and self.voting)) and self.log.synced and not self._ended:
-            self._commits = Progress(COMMITS, self.log.term, self.commit)
-            self.log.remember(self._commits, keep=self._voting_run())
+        is_void = noted.term > self.log.term and self.voting
+        if (is_newer or is_void) and self.log.synced and not self._ended:
+            self.lost_commits |= is_void and not (self.route.loss and self.route.loss.accepted_term == self.route.term)
+            self._remember_commit(self.log.term, self.commit)
+
+    def _remember_commit(self, term: int, position: int) -> None:
+        self._commits = Progress(COMMITS, term, position)
+        mark = _mark_of(self.route) if term == self.route.term else 0
+        self.log.remember(Progress(COMMITS, mark * _TERMS + term, position), keep=self._voting_run())
 
     def _voting_run(self) -> str:
         """The incarnation that the route names on this node, if any."""
