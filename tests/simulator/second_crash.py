@@ -5,7 +5,6 @@
 
 import asyncio
 import sys
-from unittest.mock import patch
 
 from tests.simulator import run
 from tests.simulator.faults import Faults
@@ -51,8 +50,7 @@ class SecondCrashes(Faults):
 
 
 async def story(world):
-    with patch.object(run, "Faults", SecondCrashes):
-        await run._story(world)
+    await run._story(world, faults=SecondCrashes)
 
 
 if __name__ == "__main__":
