@@ -13,4 +13,7 @@
 - **Found in the fix,** by a model that wrote none of it: an empty mapped cell took its value from the column that `--map` had replaced.
   Half a surrogate pair hid a row's price. A gateway that was cut off from etcd named no sum; it now checks the store, or else asks its
   peers. A gateway of 0.5.0 still names none.
+- **Found in that repair,** by a model that wrote none of it: a source with `device_type` and `DeviceType` could never grow once a view
+  read the first, and `--map winPrice=usd` overwrote another sum's `win_price`. Both came from treating all loose matches as equal.
+  Now the most exact name wins, for columns and flags alike, and a flag that names one measured field fills no other.
 - **Test:** `tests/loading/test_measured_columns.py`.

@@ -40,7 +40,7 @@ def load(request, tmp_path):
                 csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
         source = Source(str(path), Layout(), replace(MEASURED, **flags))
         (part,) = source.parts()
-        events, reasons = fitted(part.convert(), source.mapping, part.flaws)
+        events, reasons = fitted(part.convert(), source.mapping, part.flaws, part.columns)
         events = events.without(reasons)
         lines = events.json.to_pylist()
         return [json.loads(line, parse_int=str) for line in lines], [each.reason for each in events.rejects]
@@ -112,7 +112,6 @@ def test_a_pipe_learns_of_a_type_and_a_sum_that_are_declared_while_it_runs(start
         wait_until(counts, "the first event")
         assert cluster.cli("cluster", "set", "--add-type", "sale").returncode == 0
         assert cluster.cli("replay", "--sum", "sale=netRevenue", "--from", "1h", "--yes").returncode == 0
-        wait_until(lambda: all(ok(cluster.get("/v1/measured-fields", node=n))["sums"] for n in range(3)), "the field")
         error = pipe.communicate(f'2,sale,a,c,{minute},"1,234.75"\n3,sale,a,c,{minute},"1,234"\n')[1]
     assert "line 4: netRevenue '1,234' is ambiguous" in error
     wait_until(lambda: counts().get("types", {}).get("sale", {}).get("sum") == "1234.750000", "the sum")
@@ -125,7 +124,7 @@ def test_parquets_bytes_give_the_keys_that_text_would_or_are_rejected(tmp_path, 
     pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "log.parquet")
     mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
     (part,) = Source(str(path), Layout(), mapping).parts()
-    events, reasons = fitted(part.convert(), mapping, part.flaws)
+    events, reasons = fitted(part.convert(), mapping, part.flaws, part.columns)
     assert [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()] == keys
     assert reasons[4].startswith(f"{name} is not UTF-8")
 
@@ -149,7 +148,28 @@ def test_a_column_that_a_flag_replaces_fills_no_gap(load, drop_unmapped):
 @pytest.mark.parametrize("load", ["csv", "parquet"], indirect=True)
 def test_a_table_may_not_have_two_columns_for_one_sum(load):
     with pytest.raises(Invalid, match="two columns"):
-        load({"winPrice": [None, "2"], "win_price": ["2000000"] * 2})
+        load({"Win Price": [None, "2"], "win_price": ["2000000"] * 2})
+
+
+@pytest.mark.parametrize("other", ["win_price", "WINPRICE"])
+@pytest.mark.parametrize("drop_unmapped", [False, True])
+def test_the_column_of_the_exact_name_is_read_and_its_like_fills_no_gap(load, other, drop_unmapped):
+    events, reasons = load({"winPrice": [None, "2"], other: ["2000000"] * 2}, drop_unmapped=drop_unmapped)
+    assert (measured(events), reasons) == ([(0, None), (2, None)], [])
+
+
+@pytest.mark.parametrize("load", ["csv"], indirect=True)
+def test_a_text_table_stops_if_an_earlier_column_would_take_the_exact_ones_name(load):
+    with pytest.raises(Invalid, match="two columns"):
+        load({"WINPRICE": ["2000000"], "winPrice": ["2"]})
+
+
+@pytest.mark.parametrize("own", ["win_price", "winprice"])
+@pytest.mark.parametrize("drop_unmapped", [False, True])
+def test_a_flag_for_one_sum_leaves_another_of_a_like_name_alone(load, own, drop_unmapped):
+    flags = {"summed": {"winPrice": ("impression",), own: ("click",)}, "columns": {"winPrice": ("usd",)}}
+    events, _ = load({"usd": ["2", "2"], own: ["50", None]}, drop_unmapped=drop_unmapped, **flags)
+    assert [(each["winPrice"], each.get(own)) for each in events] == [("2", "50"), ("2", None)]
 
 
 @pytest.mark.parametrize("name", ["Device Type", "kind"])
@@ -160,7 +180,7 @@ def test_a_whole_number_gives_its_digits_as_a_key_unless_it_has_lost_some(tmp_pa
     pq.write_table(table.append_column(name, numbers), path := tmp_path / "log.parquet")
     mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
     (part,) = Source(str(path), Layout(), mapping).parts()
-    events, reasons = fitted(part.convert(), mapping, part.flaws)
+    events, reasons = fitted(part.convert(), mapping, part.flaws, part.columns)
     keys = [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()]
     assert keys == ["138123456789", str(2**60)][: 1 if kind == pa.float64() else 2]
 

@@ -12,7 +12,7 @@ from kestrel.counting.types import BUILT_IN_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.loading import cleaning, jsontext, values
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, measure_key, shown
+from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, closest, column_key, mask_of, measure_key, shown
 from kestrel.loading.timeformat import TimeFormat
 
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
@@ -106,13 +106,21 @@ class Mapping:
     @property
     def by_name(self) -> set[str]:
         """The `measure_key` of each measured field that no flag fills, and so comes from the column of its name."""
-        return set(map(measure_key, self.measured)) - set(map(measure_key, [*self.columns, *self.constants]))
+        return {measure_key(name) for name in self.measured if not self.flags_for(name)}
+
+    def flags_for(self, measured: str) -> list[str]:
+        """The names in --map and --set that fill a measured field. One that is exactly another's fills only that."""
+        return closest(measured, sorted({*self.columns, *self.constants} - (self.measured - {measured})))
+
+    def passed_over(self, measured: str, names: Collection[str]) -> set[str]:
+        """Those of a table's columns that are named like a measured field, while another is named more exactly."""
+        return {name for name in names if measure_key(name) == measure_key(measured)} - {*closest(measured, names)}
 
     def also_kept(self, keys: Iterable[str]) -> set[str]:
         """Those of these columns that stay in an event, although a field reads them or unmapped ones are dropped."""
         measured = set() if self.for_digest else self.by_name
         kept = {key for key in (keys if self.drop_unmapped else self.read_keys) if measure_key(key) in measured}
-        return kept - set(map(column_key, [*FIELDS, *self.columns, *self.constants]))
+        return kept - {*FIELDS}
 
     def is_own_digest(self, keys: Collection[str]) -> bool:
         """Whether `for_digest` changes nothing for a text table with these columns."""
@@ -132,7 +140,8 @@ class Mapping:
             **self.time.flags(),
         }
 
-    def check_columns(self, names: Iterable[str], where: str) -> None:
+    def check_columns(self, names: Iterable[str], where: str, keeps_spelling: bool = False) -> None:
+        """Without `keeps_spelling`, only the first column of each `column_key` keeps its name."""
         names = list(names)
         keys = [column_key(name) for name in names]
         if missing := sorted(self.needed_keys - set(keys)):
@@ -142,9 +151,14 @@ class Mapping:
             )
         if twice := sorted(key for key in self.read_keys if keys.count(key) > 1):
             raise Invalid(f"two columns are named {twice[0]} {where}; rename one")
-        for key in sorted(self.by_name):
-            if len(alike := [shown(name) for name in names if measure_key(name) == key]) > 1:
-                raise Invalid(f"a sum or view could read two columns {where}, {' and '.join(alike)}; --map one of them")
+        for measured in sorted(name for name in self.measured if not self.flags_for(name)):
+            alike = closest(measured, names)
+            if alike and not keeps_spelling and (first := names[keys.index(column_key(alike[0]))]) != alike[0]:
+                alike.insert(0, first)
+            if len(alike) > 1:
+                advice = "rename the unwanted one" if column_key(alike[0]) == column_key(alike[1]) else "--map one"
+                both = " and ".join(map(shown, alike))
+                raise Invalid(f"a sum or view could read two columns {where}, {both}; {advice}")
 
     def kept_name(self, name: str, keys: Collection[str]) -> str:
         """The name under which an unmapped column is kept. It must not be a field's, or among its row's other keys."""

@@ -6,6 +6,7 @@ id is used, so both are settled before it is sent.
 
 import re
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import replace
 from decimal import Decimal
 
@@ -37,7 +38,9 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     return replace(mapping, summed=summed, viewed=tuple(fields["views"]))
 
 
-def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Events, dict[int, str]]:
+def fitted(
+    events: Events, mapping: Mapping, flaws: dict[int, str], columns: Collection[str] = ()
+) -> tuple[Events, dict[int, str]]:
     """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`."""
     flawed = np.flatnonzero(np.isin(events.lines, [*flaws])).tolist()
     reasons = {index: flaws[int(events.lines[index])] for index in flawed}
@@ -46,7 +49,7 @@ def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Eve
     members = Members(mend_half_pairs(events.json)[0], arrays=False)
     changes = defaultdict[int, dict[str, str | None]](dict)
     for field in sorted(mapping.measured):
-        rows = members.rows[named := _members_for(field, members, mapping)]
+        rows = members.rows[named := _members_for(field, members, mapping, columns)]
         is_loose = np.zeros(len(events.lines), np.bool_)
         is_loose[rows] = ~members.are_named(named, field)
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
@@ -68,11 +71,13 @@ def fitted(events: Events, mapping: Mapping, flaws: dict[int, str]) -> tuple[Eve
     return changed(events, sound), reasons
 
 
-def _members_for(field: str, members: Members, mapping: Mapping) -> Integers:
-    flagged = [name for name in (*mapping.columns, *mapping.constants) if measure_key(name) == measure_key(field)]
-    if not flagged:
-        return members.named(field, measure_key)
-    return members.named(field if field in flagged else flagged[0], str)
+def _members_for(field: str, members: Members, mapping: Mapping, columns: Collection[str]) -> Integers:
+    if flagged := mapping.flags_for(field):
+        return np.sort(np.concatenate([members.named(name, str) for name in flagged]))
+    named = members.named(field, measure_key)
+    for other in {*mapping.columns, *mapping.constants, *mapping.passed_over(field, columns)}:
+        named = named[~members.are_named(named, other)]
+    return named
 
 
 def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:

@@ -13,7 +13,7 @@ from kestrel.limits import MIB
 from kestrel.loading import values
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.paths import Ambiguous, in_column
-from kestrel.loading.rows import Rows, column_key, mask_of, measure_key
+from kestrel.loading.rows import Rows, closest, column_key, mask_of
 
 ROWS_IN_BATCH = 16_384
 
@@ -33,7 +33,7 @@ class Parquet:
         names = self._file.schema_arrow.names
         keys = {column_key(name): name for name in names}
         paths = {key: keys[root] for key in mapping.read_keys - keys.keys() if (root := _root(key)) in keys}
-        mapping.check_columns([*names, *paths], "in the file")
+        mapping.check_columns([*names, *paths], "in the file", keeps_spelling=True)
         for path, root in paths.items():
             self._check_path(path, root)
         if mapping.drop_unmapped and not mapping.make_ids:
@@ -77,17 +77,20 @@ def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict
     """Text in another encoding would reach its view as Base64, and a rounded number as another key."""
 
     def behind(fields: Iterable[str]) -> set[str]:
-        keys = set() if mapping.verbatim else set(map(measure_key, fields))
-        mapped = (key for field, own in mapping.sources.items() if measure_key(field) in keys for key in own)
-        return (keys & mapping.by_name) | set(map(measure_key, mapped))
+        names = set[str]()
+        for field in () if mapping.verbatim else fields:
+            flagged = mapping.flags_for(field)
+            keys = {key for name in flagged for key in mapping.sources.get(name, ())}
+            names.update([name for name in columns if column_key(name) in keys] if flagged else closest(field, columns))
+        return names
 
     measured, viewed, reasons = behind(mapping.measured), behind(mapping.viewed), dict[int, str]()
     for name, column in columns.items():
-        if measure_key(name) in measured and pa.types.is_binary(column.type):
+        if name in measured and pa.types.is_binary(column.type):
             reason = f"{name} is not UTF-8 text, and a sum or view reads it; mend it, or pass --verbatim for Base64"
             is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
             reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)
-        elif measure_key(name) in viewed and pa.types.is_floating(column.type):
+        elif name in viewed and pa.types.is_floating(column.type):
             sizes = abs(column.cast(pa.float64()).to_numpy(zero_copy_only=False))
             rounded = np.flatnonzero(sizes >= values.exact_limit(column.type)).tolist()
             reasons |= dict.fromkeys(rounded, f"{name} {values.INEXACT}")

@@ -142,6 +142,14 @@ def measure_key(name: str) -> str:
     return column_key(name).replace("_", "")
 
 
+def closest(field: str, names: Collection[str]) -> list[str]:
+    """Those of the names that spell a field of a sum or view most exactly."""
+    for simplified in str, column_key, measure_key:
+        if found := [name for name in names if simplified(name) == simplified(field)]:
+            return found
+    return []
+
+
 def distinct_keys(names: Sequence[str]) -> list[str]:
     """A column without a name, or with an earlier one's, goes by its number."""
     keys: dict[str, None] = {}

@@ -81,6 +81,8 @@ class Part:
     convert_for_digest: Callable[[], Events] | None = None
     """Under `Mapping.for_digest`, if that may give other events."""
     is_first: bool = False
+    columns: tuple[str, ...] = ()
+    """Their names, if the file is a table."""
 
 
 class Source:
@@ -155,7 +157,8 @@ class Source:
         flaws = batch.flaws if isinstance(batch, Rows) else {}
         is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.columns)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
-        return Part(last_line, convert, others, flaws, for_digest, is_first)
+        columns = tuple(batch.columns) if isinstance(batch, Rows) else ()
+        return Part(last_line, convert, others, flaws, for_digest, is_first, columns)
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
