@@ -28,9 +28,15 @@ def reasons(world, number):
     return " ".join(process.partitions[number].replica.waiting() or "" for process in running)
 
 
+@pytest.fixture(params=["both notes", "no note of commits"])
+def notes(request, monkeypatch):
+    if request.param == "no note of commits":
+        monkeypatch.setattr(Replica, "_note_commit", lambda self: None)
+
+
 @pytest.mark.parametrize("role", ["leader", "follower"])
 @pytest.mark.parametrize("how", ["own disk", "reboot", "outdated disk", "one entry short", "empty disk"])
-def test_beside_a_dead_machine_only_a_whole_disk_goes_on(role, how):
+def test_beside_a_dead_machine_only_a_whole_disk_goes_on(role, how, notes):
     async def story(world):
         scene = await settled(world)
         number, leader, old = scene.number, scene.leader.name, images_of(world, scene.number)
@@ -100,7 +106,7 @@ def test_status_says_how_far_the_missing_records_reach():
     simulate(SEED, story)
 
 
-def test_random_faults_with_second_crashes_break_no_promise():
+def test_random_faults_with_second_crashes_break_no_promise(notes):
     worlds = [simulate(seed, second_crash.story) for seed in range(3)]
     assert sum(world.oracle.seen[second_crash.WENT_ON] for world in worlds)
 
