@@ -130,6 +130,7 @@ def test_a_cluster_that_has_gone_back_does_not_replace_its_backup(start_cluster,
     cluster.stop()
     shutil.rmtree(cluster.dir)
     shutil.move(tmp_path / "earlier", cluster.dir)
+    cluster.cut_power(0, 1, 2)  # Or the machines would remember more than their disks, and wait.
     cluster.start()
     wait_until(lambda: cluster.send([event(f"e{number}", f"a{number % 4}") for number in range(2000)]).status < 300)
     assert "has lost records" in refusal(cluster, "backup", folder)

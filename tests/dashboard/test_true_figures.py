@@ -85,6 +85,20 @@ def test_blocked_conversions_show_in_the_preview_the_note_and_the_filtered_event
     expect(board.page.locator("#replays")).to_contain_text("billable conversion events went from 76 to 0")
 
 
+def test_a_replay_that_switches_while_the_page_opens_has_its_note(quick, dashboard):
+    start, counts = minutes_ago(20), re.compile("/v1/counts")
+    save(quick, events(7, "shop", type="click", time=start, publisher="bad"))
+    board = dashboard(quick, "shop")
+    board.page.route(counts, lambda route: route.abort())
+    with board.page.expect_response("**/v1/epoch-notes?*"):
+        board.page.reload()
+    order(quick, add={"block_publishers": ["bad"]}, replay_from=start)
+    board.page.unroute(counts)
+    board.expect_tiles(filtered="7")
+    # After a minute, the page would ask for the notes anyway.
+    expect(board.page.locator("#replays")).to_contain_text("billable clicks went from 7 to 0", timeout=30_000)
+
+
 def test_a_sum_for_one_advertiser_tells_the_others_nothing_false(quick, dashboard):
     start = minutes_ago(20)
     set_rates(quick, "flat", cpm="1000", prices={"conversion": {"each": "2"}})

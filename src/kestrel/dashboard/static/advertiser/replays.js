@@ -61,7 +61,8 @@ export class Replays {
   /** The last answer, and the `campaign` that it was asked for. */
   #answer = { notes: {}, replays: {}, campaign: null };
   #epochs = new Map();
-  #replayed = null;
+  /** It starts at 0, since a replay may switch between the first notes and the first counts. */
+  #replayed = 0;
   #showsAll = false;
 
   constructor(account, campaign) {
@@ -85,7 +86,7 @@ export class Replays {
 
   /** Asks at once when a replay has switched, or a window on screen has changed its epoch. */
   watch({ windows, snapshot: { replayed_through: replayed = 0 } }) {
-    if (replayed !== (this.#replayed ?? replayed)) this.#hurry();
+    if (replayed !== this.#replayed) this.#hurry();
     this.#replayed = replayed;
     const old = this.#epochs;
     this.#epochs = new Map(windows.map(({ start, epoch }) => [start, epoch]));
