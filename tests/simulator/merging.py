@@ -29,7 +29,7 @@ class Merger:
         """For each home: how far it has been archived, and by which of its positions."""
         self._survivors = {}
         """For each stripe whose home has lost records: its positions that only those records had archived."""
-        self._released = Counter()
+        self._released, self._opened = Counter(), {}
         self._acknowledged = defaultdict(list)
         """For each home: the true time, the stripe and its position."""
 
@@ -55,6 +55,8 @@ class Merger:
             case records.Passed():
                 settings.pass_barrier(log, entry)
             case records.Opened():
+                for stripe in timeline.spread.stripes:
+                    self._opened[stripe.number] = entry.last if timeline.spread.retiring else 0
                 settings.spread(log, entry, bool(timeline.spread.stripes))
                 self._oracle.seen[f"opened {len(timeline.spread.stripes)}"] += 1
 
@@ -90,6 +92,13 @@ class Merger:
         }
         for time, stripe, position in self._acknowledged[home]:
             require(time >= as_of or position <= reached.get(stripe, 0), "P4: as_of has passed a saved event", stripe)
+
+    def undo_openings(self, home, end):
+        """It forgets every round of the stripes that opened after `end`, while earlier logs were yet to be archived."""
+        for stripe, opened in self._opened.items():
+            if home_of(stripe) == home and opened > end:
+                self._survivors.setdefault(stripe, set()).update(self._archived_of(stripe))
+                self._gathered[stripe], self._places[stripe] = [(0, 0)], {}
 
     def places(self, home):
         """The positions that it has given its stripes' events."""

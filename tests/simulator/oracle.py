@@ -67,6 +67,7 @@ class Oracle:
             }
             # A home's checkpoint may be ahead of its log. It has the rounds up to there, but not the home's own events.
             reach = end if is_stripe(partition) else route.loss.reach
+            self.merger.undo_openings(partition, end)
             kept = {position for position in self.merger.places(partition) if position <= reach}
             self.lose(home_of(partition), lambda at: at > end and at not in kept and not is_stripe(partition))
             self.merger.lose_after(partition, reach)

@@ -40,7 +40,7 @@ async def complain(network: Network, route: Callable[[], Route], node: str) -> N
     while node in (current := route()).nodes:
         knock = Knock(current.partition, node, network.name if rounds >= ROUNDS_OF_DOUBT else "")
         try:
-            for other in set(current.nodes) - {node, network.name}:
+            for other in sorted(set(current.nodes) - {node, network.name}):
                 await network.call(other, knock, bool, 2 * ASK_S)
         except KestrelError:
             return

@@ -364,6 +364,7 @@ class State:
         record = timeline.apply(entry)
         if record:
             self.feed.observe(record, timeline, self.fold)
+        if record or timeline.spread.current.since == timeline.position:
             self.striped.observe(record)
             if self.recount and self.recount.has_stripes and not self.striped.is_followed_by(self.recount.counter):
                 self.recount = None

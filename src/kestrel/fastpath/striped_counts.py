@@ -177,8 +177,8 @@ class StripedCounts:
         self.current.followers.discard(counter)
         self.pending.followers.discard(counter)
 
-    def observe(self, record: Record) -> None:
-        """Takes each record that took effect."""
+    def observe(self, record: Record | None) -> None:
+        """Takes each record that took effect, and None if a loss of records begins the sums again."""
         timeline, spread = self._timeline, self._timeline.spread
         if isinstance(record, Gathered):
             self.current.add(record.counts, timeline.position)

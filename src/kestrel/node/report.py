@@ -32,6 +32,8 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
         alarms.append(partition.defect)
     if replica.lost_commits:
         alarms.append(WENT_BACK.format(node=partition.node.name))
+    if partition.intake.misrouted:
+        alarms.append(f"it refused {partition.intake.misrouted:,} batches with another log's events. This is a bug")
     if state.differences:
         alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
     report = PartitionReport(

@@ -94,7 +94,7 @@ class Timeline(Prefix):
             self.closings.append(Closing(closed_until, self.position))
         if not self.time:
             self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
-        if entry.count > 1 and not entry.events and not entry.payload:
+        if is_skip := entry.count > 1 and not entry.events and not entry.payload:
             self.lost.append((entry.position - 1, entry.last))
             self.lost_at = 0
             # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
@@ -104,6 +104,8 @@ class Timeline(Prefix):
         if self.lost and not self.lost_at and self.level >= 6:
             self.lost_at = entry.time
         self.position, self.time = entry.last, entry.time
+        if is_skip:
+            stripes.undo_openings(self, entry.position - 1)
         if self.announced:
             exemptions.place_exemptions(self, entry)
         if entry.events or not entry.payload:

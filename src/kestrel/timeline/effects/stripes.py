@@ -200,6 +200,25 @@ def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
     return True
 
 
+def undo_openings(timeline: Prefix, end: int) -> None:
+    """The log has survived only to `end`, and the checkpoint was ahead. No step could end where a later era began.
+
+    So the home goes back to just before the first such `Opened`. It has archived nothing of the later stripes.
+    """
+    spread = timeline.spread
+    if not (cut := [era for era in spread.retiring if era.until > end]):
+        return
+    recount_all(timeline)
+    spread.counted_until = timeline.settings.first_unreached(timeline.time)
+    era, following, *_ = *cut, spread.present
+    numbers = tuple(each.number for each in following.stripes)
+    spread.stripes, spread.opened, spread.retiring = era.stripes, era.opened, spread.retiring[: -len(cut)]
+    spread.as_of = next((each.as_of_before for each in spread.rounds if each.position > era.until), spread.as_of)
+    spread.rounds, spread.announced = [each for each in spread.rounds if each.position <= era.until], None
+    spread.resize = Resize(following.stripes[0].planned, numbers, draining=True)
+    spread.serials = max(numbers) // MOST_HOMES
+
+
 def _note_ended(timeline: Prefix, stripes: list[Stripe]) -> None:
     """Receipts never expire, so the home keeps what it takes to answer them."""
     ended = [*timeline.spread.ended, *stripes]
