@@ -21,6 +21,10 @@ def has_decimal_comma(text: str) -> bool:
     return bool(_SPELLINGS[","].fullmatch(text)) and not _SPELLINGS["."].fullmatch(text)
 
 
+def is_written_amount(text: str) -> bool:
+    return any(spelling.fullmatch(text) for spelling in _SPELLINGS.values())
+
+
 def plain(text: str, among_decimal_commas: bool) -> str:
     """The amount as a sum takes it. Raises `ValueError`, with the rest of a sentence about `text`."""
     if _EITHER.fullmatch(text) and ("," in text or among_decimal_commas):

@@ -62,6 +62,7 @@ def read_delimited(
                     f"line {number:,} is a header with other columns than the first; name each file by itself"
                 )
         rows.rejects[:0], above = above, []
+        rows.header = names if has_header else ()
         yield rows
 
 

@@ -54,6 +54,8 @@ class Mapping:
     """The fields that the cluster sums, and for which types."""
     viewed: tuple[str, ...] = ()
     """The fields of its views."""
+    knows_fields: bool | None = None
+    """Whether the cluster has named those two. None until it is asked."""
     for_digest: bool = False
     """Gives the events of which sources store a digest. Those may depend on neither the cluster nor the release."""
 

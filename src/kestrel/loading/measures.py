@@ -7,35 +7,57 @@ id is used, so both are settled before it is sent.
 import re
 from collections import defaultdict
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
+from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.client.errors import Denied
 from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
-from kestrel.errors import NotFound
+from kestrel.errors import NotFound, Unavailable
 from kestrel.loading import amounts, values
 from kestrel.loading.jsonrows import changed
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.members import Members, mend_half_pairs
 from kestrel.loading.rows import Events, Integers, Mask, mask_of, measure_key, shown
 
+EPOCHS_S = 5.0
+"""An import must not wait out an outage that holds up only the list of epochs."""
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
 _SHORT_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,2})?")
 _PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
 
 
 async def with_measured_fields(mapping: Mapping, transport: Transport, patience: float) -> Mapping:
+    """If no gateway names them, the mapping keeps those that it has."""
+
+    async def get(path: str, seconds: float = patience) -> Any:
+        return (await transport.call(Request("GET", path), seconds)).json()
+
+    for _ in range(len(transport.gateways)):  # They are taken in turn, and those of 0.5.0 lack the path.
+        with suppress(NotFound):
+            fields = await get("/v1/measured-fields")
+            summed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}
+            return replace(mapping, summed=summed, viewed=tuple(fields["views"]), knows_fields=True)
     try:
-        fields = (await transport.call(Request("GET", "/v1/measured-fields"), patience)).json()
-    except NotFound:  # Release 0.5.0 lacks the path.
+        await get("/v1/types")
+    except NotFound:  # Beside a node of 0.4.0, a cluster has no sums or views.
         return mapping
-    summed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}
-    return replace(mapping, summed=summed, viewed=tuple(fields["views"]))
+    try:
+        orders = (await get("/v1/epochs", min(patience, EPOCHS_S)))["epochs"]
+    except (Denied, NotFound, Unavailable):
+        return replace(mapping, knows_fields=bool(mapping.knows_fields))
+    epochs = [each for each in orders if each["state"] != "cancelled" or each["activated"]]
+    sums = sorted({pair for each in epochs for pair in each.get("sums", {}).items()})
+    summed = {field: tuple(kind for kind, own in sums if own == field) for _, field in sums}
+    viewed = {field for each in epochs for view in each.get("views", {}).values() for field in view}
+    return replace(mapping, summed=summed, viewed=tuple(sorted(viewed)), knows_fields=True)
 
 
 def fitted(

@@ -80,14 +80,14 @@ class Members:
             indexes = pa.array(np.arange(len(self.rows)) - self.rows.searchsorted(self.rows)).cast(pa.string())
             quoted = pc.coalesce(quoted, indexes)
         encoded = quoted.dictionary_encode()
-        self._names = [str(_value(name)) for name in encoded.dictionary.to_pylist()]
-        self._keys, self._codes = list(map(column_key, self._names)), encoded.indices.to_numpy().astype(np.int64)
+        self.names = [str(_value(name)) for name in encoded.dictionary.to_pylist()]
+        self._keys, self._codes = list(map(column_key, self.names)), encoded.indices.to_numpy().astype(np.int64)
         self._is_taken = np.zeros(len(self.rows), np.bool_)
 
     def named(self, key: str, simplified: Callable[[str], str] = column_key) -> Integers:
         """The members that `paths.name_for` would choose. If an object has several, the key is ambiguous there."""
         wanted = simplified(key)
-        is_spelling = np.array([simplified(each) == wanted for each in self._names], np.bool_)
+        is_spelling = np.array([simplified(each) == wanted for each in self.names], np.bool_)
         members = np.flatnonzero(is_spelling.take(self._codes))
         if np.count_nonzero(is_spelling) > 1:
             is_exact, rows = self.are_named(members, key), self.rows[members]
@@ -96,7 +96,7 @@ class Members:
 
     def are_named(self, members: Integers, name: str) -> Mask:
         """Exactly so."""
-        is_named: Mask = np.array([each == name for each in self._names], np.bool_)[self._codes[members]]
+        is_named: Mask = np.array([each == name for each in self.names], np.bool_)[self._codes[members]]
         return is_named
 
     def column(self, members: Integers, take: bool) -> pa.Array:
@@ -111,13 +111,13 @@ class Members:
         also_kept = mapping.also_kept(self._keys)
         is_left = np.array([key in also_kept for key in self._keys], np.bool_)[self._codes]
         left = np.flatnonzero(is_left if mapping.drop_unmapped else is_left | ~self._is_taken).astype(np.int32)
-        names, codes = [mapping.kept_name(name, ()) for name in self._names], self._codes[left]
+        names, codes = [mapping.kept_name(name, ()) for name in self.names], self._codes[left]
         keys = set(self._keys)
-        clashing = [code for code, name in enumerate(names) if name != self._names[code] and column_key(name) in keys]
+        clashing = [code for code, name in enumerate(names) if name != self.names[code] and column_key(name) in keys]
         for place in np.flatnonzero(np.isin(codes, clashing)).tolist():
             first, end = self.rows.searchsorted(self.rows[left[place]] + np.arange(2))
             beside = [self._keys[code] for code in self._codes[first:end]]
-            names.append(mapping.kept_name(self._names[codes[place]], beside))
+            names.append(mapping.kept_name(self.names[codes[place]], beside))
             codes[place] = len(names) - 1
         openings = pa.array([f",{jsontext.dumps(name)}:" for name in names], pa.string())
         parts = openings.take(codes), self._values.take(left).to_arrow(), pa.scalar("", pa.string())

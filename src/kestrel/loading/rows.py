@@ -38,6 +38,8 @@ class Rows:
     """For the fields that the format escapes. Any other, such as an id, has the same cells as written."""
     flaws: dict[int, str] = field(default_factory=dict)
     """By line, a reason to reject the row that may not have held earlier. A source that has taken the row keeps it."""
+    header: Sequence[str] = ()
+    """A text table's names, as it spells them."""
 
     @classmethod
     def of_cells(

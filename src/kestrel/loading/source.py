@@ -27,7 +27,7 @@ from numpy.typing import NDArray
 
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
-from kestrel.loading import cleaning, w3c
+from kestrel.loading import cleaning, unfitted, w3c
 from kestrel.loading.cleaning import Spelling
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
@@ -36,7 +36,7 @@ from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
 from kestrel.loading.parquet import Parquet
 from kestrel.loading.rowids import RowIds, unhashed
-from kestrel.loading.rows import Events, Rows
+from kestrel.loading.rows import Events, Rows, shown
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
 from kestrel.loading.writers import is_being_written
@@ -99,6 +99,7 @@ class Source:
         self.row_ids = RowIds(mapping.id_salt)
         self._parquet: Parquet | None = None
         self._text: Text | None = None
+        self._unchecked: list[str] = []
         self.is_empty = True
         self.bytes_read = 0
         self.size: int | None = None
@@ -111,9 +112,12 @@ class Source:
     @property
     def warnings(self) -> list[str]:
         """What was read in a way that the file's writer may not have meant."""
-        if not self._bad_line:
-            return []
-        return [f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD"]
+        found = []
+        if self._bad_line:
+            found.append(f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD")
+        if self._unchecked:
+            found.append(f"{unfitted.CAUSE}, so these columns were not fitted to any: {', '.join(self._unchecked)}")
+        return found
 
     @property
     def _bad_line(self) -> int | None:
@@ -135,6 +139,9 @@ class Source:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
                     if row_ids and self._text and self._bad_line:  # The right encoding would give other ids.
                         raise Invalid(misencoded(self._bad_line, self._layout.encoding))
+                    if self.mapping.knows_fields is False:
+                        names = map(shown, unfitted.unchecked_columns(batch, self.mapping))
+                        self._unchecked = sorted({*self._unchecked, *names})[:30]
                     if row_ids:
                         batch.ids = row_ids.next(batch)
                     doubt = self._doubt(batch, column)

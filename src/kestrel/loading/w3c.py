@@ -28,7 +28,7 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
         for number, line in enumerate(piece.split("\n")[:-1], first):
             if line[:8].lower() == "#fields:":
                 mapping.check_columns(line[8:].split(), f"on line {number}")
-                names = tuple(distinct_keys(line[8:].split()))
+                names = tuple(line[8:].split())
             elif line.strip() and not line.startswith("#"):
                 if not names:
                     raise Invalid(f"line {number:,} comes before any #Fields line")
@@ -41,7 +41,8 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
                     rows.append(["" if cell == "-" else cell for cell in cells])
                 else:
                     rejects.append(Reject(number, f"has {len(cells)} fields, not {len(fields)}", line))
-            batch = Rows.of_cells(numbers, fields, rows, rejects)
+            batch = Rows.of_cells(numbers, distinct_keys(fields), rows, rejects)
+            batch.header = fields
             batch.decoders = {} if mapping.verbatim else _decoders(has_tabs)
             yield batch
 
