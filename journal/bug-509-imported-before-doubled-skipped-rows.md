@@ -15,3 +15,4 @@
 - **Still open:** 0.4.0 also left out rows whose time or campaign had been edited, and those aren't found. Nothing is looked up
   below level 6, or by 0.5.0's loader.
 - **Test:** `tests/loading/test_unrecorded_rows.py`, with the real 0.4.0.
+  `tests/known_bugs/test_509_edited_rows_that_were_skipped.py` shows the edited rows.

@@ -13,3 +13,4 @@
 - **Still open:** an edit to a forgotten source's rows can't be noticed. A cluster that is restored from a later backup no longer
   knows that the loss was accepted.
 - **Test:** `tests/loading/test_unrecorded_rows.py`.
+  `tests/known_bugs/test_510_forgotten_source.py` shows the unnoticed edit.

@@ -13,3 +13,4 @@
 - **Found in the fix,** by a model that wrote none of it: the flag made an import hang at a leader of 0.5.0. Both the flag and
   the check now need level 6.
 - **Test:** `tests/loading/test_source_registry.py` and `tests/loading/test_unrecorded_rows.py`.
+  `tests/known_bugs/test_563_sources_not_compared.py` shows both open cases.

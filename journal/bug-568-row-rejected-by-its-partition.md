@@ -9,3 +9,4 @@
 - **Still open:** a row stays taken if it expires, or its archive is given up, between the question and the sending. So do the
   rows that 0.5.0 took.
 - **Test:** `tests/loading/test_unrecorded_rows.py`.
+  `tests/known_bugs/test_568_rejected_row_stays_taken.py` shows the archive that is given up.
