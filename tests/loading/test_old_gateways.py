@@ -2,6 +2,7 @@
 
 import json
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -51,9 +52,14 @@ def prices(upgrading, tmp_path, monkeypatch, capsys):
     return Prices(upgrading, tmp_path, monkeypatch, capsys)
 
 
-@pytest.mark.parametrize("way", [{"token": "admin"}, {"nodes": (0, 1, 2)}])
-def test_an_admin_token_or_one_upgraded_gateway_is_enough_to_fit(prices, way):
-    assert not prices.send("Win Price", "1,234.75", **way) and prices.sum() == 1234.75
+def test_an_admin_token_is_enough_to_fit(prices):
+    assert not prices.send("Win Price", "1,234.75", token="admin") and prices.sum() == 1234.75
+
+
+@pytest.mark.parametrize("turn", range(3))
+def test_one_upgraded_gateway_is_enough_whichever_is_asked_first(prices, monkeypatch, turn):
+    monkeypatch.setattr("kestrel.client.gateways.random", SimpleNamespace(randrange=lambda _: turn))
+    assert not prices.send("Win Price", "1,234.75", nodes=(0, 1, 2)) and prices.sum() == 1234.75
 
 
 def test_otherwise_amounts_that_need_fitting_are_refused_and_their_ids_stay_free(prices):
