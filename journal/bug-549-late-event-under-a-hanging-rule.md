@@ -17,6 +17,7 @@ Every process also called each rule once, without a limit, when it bound the rul
   Deciding after the trial took about a minute.
 - The next version suspended the rule once the events had waited for 15 s. A model that wrote none of the code broke it. Two stripes on one faulty node share a worker, so the
   second trial ended after 20 s, and 89 bots counted as valid. A worker now also remembers a hang for 5 s, so that the jobs behind it fail at once.
+- The same tester found that a plugin's sound definition was suspended with the rule, since it is opened with its rules. The rules are now tried first.
 - The first test never ended: its sender offered the event to the home, which rightly refused it.
 - Screening before saving too was not built. It doubles the calls, and a rule can still begin to hang between the two.
 

@@ -1,5 +1,6 @@
 """A rule that has come to fail on every event, also on the one without optional fields by which it is checked."""
 
+import os
 import time
 
 import pytest
@@ -9,6 +10,8 @@ from kestrel.counting import sandbox, screening
 from kestrel.counting.custom import rule
 from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Exemption, Rules
+from kestrel.counting.rules import Definition
+from kestrel.counting.versions import version
 from kestrel.errors import Unavailable
 from kestrel.settings import END_OF_TIME
 from tests.counting.traffic import columns_of, event
@@ -34,6 +37,26 @@ def test_it_is_given_up_only_for_events_that_cannot_be_refused(monkeypatch):
     monkeypatch.setattr(sandbox, "_fork", lambda: pytest.fail("the next job waited for it again"))
     (finding,) = screening.screen(*trial, are_saved=True)
     assert isinstance(finding, screening.Hopeless) and finding.records is None
+
+
+@rule("always_exits", fields={"user": str})
+def always_exits(events):
+    os._exit(1)
+
+
+@version(SOUND := 549)
+class Sound(Definition):
+    pass
+
+
+def test_a_sound_definition_is_not_given_up_with_it(monkeypatch):
+    monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
+    epoch = Epoch(2, Rules(custom={"always_exits": {}}), SOUND)
+    try:
+        findings = screening.screen(epoch, columns_of([event()]), 0, END_OF_TIME, 40, are_saved=True)
+    finally:
+        box._end_child()
+    assert [each.rule for each in findings] == ["always_exits"]
 
 
 def counts_under(epoch):

@@ -101,6 +101,11 @@ def screen(
         return search(piece.plugin, _sandbox.bind(piece, caps), table, asked)
 
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
+        # A definition is opened with its rules, and must not be blamed for them.
+        if are_saved and piece.plugin and (hopeless := _hopeless_rules(piece)):
+            findings += [Hopeless(name, None, 0) for name in hopeless]
+            custom = {name: each for name, each in piece.rules.custom.items() if name not in hopeless}
+            piece = replace(piece, rules=replace(piece.rules, custom=custom))
         sound = governed & ~events.exempted(piece.plugin) if piece.plugin else governed
         if piece.plugin and sound.any():
             sound &= ~search_definition(piece, sound, np.zeros_like(sound), caps=not piece.rules.custom)
@@ -119,6 +124,16 @@ def screen(
         if (asked := near & ~identity.exempts(events.position())).any():
             search(identity.name, epoch.at(low).definition, events.take(asked).to_arrow(), asked)
     return findings
+
+
+def _hopeless_rules(epoch: Epoch) -> list[str]:
+    found = []
+    for name, parameters in epoch.rules.custom.items():
+        try:
+            _sandbox.attempt(name, parameters, read_fields(name, bare_event()), _allowance(1))
+        except AlwaysFails:
+            found.append(name)
+    return found
 
 
 def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int], margin: int = 0) -> Iterator[Exemption]:
