@@ -85,6 +85,7 @@ def owned_task(loop, work, context=None):
 
 class Wal(disk.Wal):
     directory, full, obstacle, free_bytes, sync_seconds = None, False, "", DISK_BYTES, 0.005
+    ended_files = ()
 
     def delete_remains(self):
         pass
