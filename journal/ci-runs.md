@@ -15,6 +15,12 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | | | `backup/test_updates.py`, `dashboard/test_failures.py` | They need a cluster that goes back unnoticed, and the machine's memory now notices. They clear it, as a power cut would. |
 | | | `gateway/test_cluster.py` | It didn't know of a new endpoint for ingest tokens. |
 | | | `simulator/fleet/test_stripes.py` | A fix in `644bb3be` asked every replica for a missing file, so planned stripes all took runs from the overloaded holders. Runs are now exempt. 13 seeds of 16 failed before, and none after. |
+| `ac442d96` | 5 failed | Two in `simulator/test_stripes.py` | The simulated view lacked an attribute that a fix had begun to use. |
+| | | `serving/test_stream.py` | An answer's age now covers its last wait in the gateway, so it turns stale that much sooner. |
+| | | `dashboard/test_true_figures.py`, **by chance** | [Bug 672](bug-672-note-missed-while-the-page-opens.md) |
+| | | `backup/test_disasters.py`, which had passed **by chance** | A third cluster that goes back. Any node that starts deletes the machine's memory of folders that are gone, which probably let it pass before. |
+| `f32f7024` | 36 failed | 35 in `simulator/fleet` | The simulated log lacked an attribute that a fix had begun to use. |
+| | | `backup/test_disasters.py` | As above. This run began before that was mended. |
 
 ## Repeats
 
@@ -28,6 +34,7 @@ Each test ran 30 times beside that other work, without cores of its own.
 | The feed's loss with 0.1.0's files | 30 | Probably [bug 452](bug-452-feed-misses-emptied-windows.md) |
 | The repeated order | 30 | Probably [bug 456](bug-456-an-order-overlooks-a-young-log.md) |
 | The tests of bugs 272, 380, 388 and 393 | 30 each | |
+| `test_long_reads.py`, and bug 388's with its limit back at 8 s | 30 each | |
 | Bug 115's | 29 | [It fails on half a core](bug-115-crowd-of-readers.md), so it has its mark again. |
 | Bug 117's | 28 | [Fork servers that are still loading](bug-117-backlog-delays-live-senders.md#just-after-a-start) take most of its slack. It has its mark again. |
 
@@ -35,7 +42,11 @@ In the run in which both of the last two failed, I had by mistake started a seco
 
 A scrub's test failed once outside these runs. That was [bug 671](bug-671-damage-counted-twice.md).
 
-The four strict marks can't pass by chance: three look for a phrase in a document, and bug 401's calls pure functions with fixed figures. It failed as expected in 30 runs of 30.
+A test with a strict mark fails CI if it passes. All 18 failed as expected in 20 runs of 20.
+
+To see whether more tests rely on another cluster deleting their machine's memory, 55 that replace folders ran with that deletion turned off. All passed.
+
+One cluster found its port taken. A tester's script was using the suite's range of ports without its locks, which is the likely cause.
 
 ## On slower cores
 
@@ -43,6 +54,7 @@ The four strict marks can't pass by chance: three look for a phrase in a documen
 |---|---|---|
 | `test_long_reads.py`, twice each | None, one and two on the nodes' core | The slowest read took 7.5, 9.1 and 9.2 s, of the 10 allowed. |
 | `test_overloaded_partition.py` and `test_flood_of_handshakes.py` | One on each of their four cores | Passed twice |
+| 3,694 other tests, in two runs | None, but about two workers for each core | None missed a limit of time. |
 
 The long reads have more slack than it seems. A crowd's reads are refused after a fixed 6 s, and only the rest depends on the core.
 The test did fail once, with 21 of 900 reads unanswered, on a shared core at a load average of 55.
