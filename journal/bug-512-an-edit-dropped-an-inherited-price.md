@@ -18,3 +18,7 @@ request's edits decide what was copied.
 **The fix caused a wrong bill,** which a model that tested it found: 470.00 for 170.00. The copies changed where the default did, and that counted as a change of the
 campaign's own price, so it ended a later edit. A price that an edit stored, and that equals the default on both sides, now ends nothing unless the edit named it.
 The property test made only one edit, so it could not see this. `test_copies_of_a_default_that_changes_end_no_edit_unless_they_were_named` does.
+
+**So did that correction,** as the next model found: 180.00 for 480.00. A price that was named beside another change, or in a whole set, passed for a copy, and an earlier edit overwrote it.
+Every named price that equals the default is now confirmed. A date's first revision never counts as a copy, nor does a price that an edit changed there. That also covers what 0.5.0 stored without confirmations.
+If one request both gives a campaign its entry and changes the default at a later date, that copy does end a later edit, and the edit's note says so.

@@ -73,7 +73,9 @@ def test_an_inherited_price_follows_the_default_through_one_request(tmp_path):
     assert [in_effect(desk, minute, "spring") for minute in (10, 20, 30)] == [[7, 1], [7, 2], [7, 2]]
 
 
-@pytest.mark.parametrize(("named_later", "share"), [({}, 3), ({"of_sum": "2"}, 2)])
+@pytest.mark.parametrize(
+    ("named_later", "share"), [({}, 3), ({"of_sum": "2"}, 2), ({"of_sum": "2", "each": "8"}, 2), ({"each": "8"}, 3)]
+)
 def test_copies_of_a_default_that_changes_end_no_edit_unless_they_were_named(tmp_path, named_later, share):
     desk = Desk(tmp_path)
     desk.edit(entry("default", each="5", of_sum="1") | {"currency": "USD"})
@@ -82,12 +84,19 @@ def test_copies_of_a_default_that_changes_end_no_edit_unless_they_were_named(tmp
     if named_later:
         desk.edit(entry("spring", **named_later) | {"from": 20})
     desk.edit(entry("spring", of_sum="3") | {"from": 10})
-    assert [in_effect(desk, minute, "spring") for minute in (10, 20)] == [[7, 3], [7, share]]
+    assert [in_effect(desk, minute, "spring") for minute in (10, 20)] == [
+        [7, 3],
+        [int(named_later.get("each", 7)), share],
+    ]
 
 
-def test_a_campaigns_price_that_is_changed_along_with_the_default_ends_an_edit(tmp_path):
+@pytest.mark.parametrize("how", ["in one edit", "in two", "in a whole set"])
+def test_a_campaigns_price_that_is_changed_along_with_the_default_ends_an_edit(tmp_path, how):
     desk = Desk(tmp_path)
     desk.edit(entry("default", of_sum="1") | entry("spring", of_sum="1") | {"currency": "USD"})
-    desk.edit(entry("default", of_sum="2") | entry("spring", of_sum="2") | {"from": 20})
+    if how == "in two":
+        desk.edit(entry("default", of_sum="2") | {"from": 20})
+    terms = {"from": 20, "currency": "USD", "replaces": how == "in a whole set"}
+    desk.edit(entry("default", of_sum="2") | entry("spring", of_sum="2") | terms)
     desk.edit(entry("spring", of_sum="3") | {"from": 10})
     assert [in_effect(desk, minute, "spring") for minute in (10, 20)] == [[0, 3], [0, 2]]

@@ -88,7 +88,8 @@ class Editor:
                     had = _prices(unedited).keys() if unedited else set()
                     confirms = [each for each in _prices(edits[minute]) if each not in changes and each not in had]
                     confirms = [each for each in confirms if each[1] not in PRICES]
-                    confirms += sorted(_as_the_default(rates, changes & _prices(edits[minute]).keys()))
+                if rates and changes:  # These would pass for copies.
+                    confirms += sorted(_as_the_default(rates, _prices(edits[minute]).keys() - {*confirms}))
             elif rates != before:
                 carried.append(format_minute(minute))
             if rates and (confirms or rates != before):
@@ -156,6 +157,7 @@ class Editor:
         if self._tariff is None or start not in self._written:
             return set()
         changed: set[Field] = set()
+        replaced: Rates | None = None
         for before, after in [*self._written[start], (self._tariff.at(start - 1), self._tariff.at(start))]:
             if after.number == 1:
                 changed |= _DEFAULTS
@@ -163,9 +165,10 @@ class Editor:
             changed.update(after.confirms)
             earlier = self._rates(before) if before and before.has_prices else Rates(own.currency)
             differences = _differences(earlier, own)
-            if after.names or after is not self._written[start][0][1]:  # Only edits store copies of the default.
-                differences -= _as_the_default(earlier, differences) & _as_the_default(own, differences)
-            changed |= differences
+            if replaced:  # An edit that is carried through a stored change copies the default there.
+                copies = _as_the_default(earlier, differences) & _as_the_default(own, differences)
+                differences -= copies - (_differences(replaced, own) if copies and after.names else set())
+            changed, replaced = changed | differences, own
         return changed
 
     def _stored(self, minute: int) -> Rates | None:
