@@ -21,6 +21,7 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | | | `backup/test_disasters.py`, which had passed **by chance** | A third cluster that goes back. Any node that starts deletes the machine's memory of folders that are gone, which probably let it pass before. |
 | `f32f7024` | 36 failed | 35 in `simulator/fleet` | The simulated log lacked an attribute that a fix had begun to use. |
 | | | `backup/test_disasters.py` | As above. This run began before that was mended. |
+| `3cad09c5` | Passed | | |
 
 ## Repeats
 

@@ -16,3 +16,14 @@ A model that wrote none of these changes compared each test with its version in 
 
 Some single tests also left files that remain, along with the mechanisms that they tested: the limit on parsed requests, the gate's measure of lateness,
 the longer wait for silent connections, and the first rules for spreading. Those were only listed, and their successors were not compared line by line.
+
+## Tests that the fixes of 0.6.0 changed
+
+Models that wrote none of them read each change, up to `3cad09c5`, and found no load, limit or seed eased. They noted:
+
+- A wait had weakened the pipe's test, and the note of commits masked two cases of a second crash. Both are mended.
+- The tests of bugs 115 and 117 are expected to fail again, so a regression there no longer fails CI.
+- After `trust-disks`, the simulator's oracle takes the reach of the loss from the product, and copies a rule of bug 690's fix. So it is less independent.
+- The test of a cut-off coordinator lengthens its 10 s, and so doesn't check that time.
+
+Nobody else has checked the last correction of bug 512, or the script that replaces bug 542's.
