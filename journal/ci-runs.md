@@ -22,6 +22,7 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `f32f7024` | 36 failed | 35 in `simulator/fleet` | The simulated log lacked an attribute that a fix had begun to use. |
 | | | `backup/test_disasters.py` | As above. This run began before that was mended. |
 | `3cad09c5` | Passed | | |
+| `61b8ba6e` | Passed | | |
 
 ## Repeats
 
