@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model that read the docs, the journal and the code, and listed 27 places.
+A model that read the docs, the journal and the code, and listed 27 places. Another added eleven for 0.5.0.
 
 ## How it showed
 
@@ -37,6 +37,17 @@ Partly. Each place was read again against the contract and the code.
 | `7.0` in JSON (W23) | Names are cleaned alike. That name is refused in tables only because a spreadsheet makes it of `7`. |
 | `cluster wait` (W25) | The manual says it now. |
 | Old records reach the bucket (W27) | The promise held, and is back in the manual. Records of ten days before began to arrive after 99 s, in one run on moto. |
+| `trust-disks` across a resize (W28) | [Bug 391](bug-391-home-goes-back-before-a-resize.md), which is fixed. Events that only a forgotten step had archived are the missing disks' own, and status names their time (bug 502). |
+| Pauses of spread partitions (W29) | Bugs 388 and 392 are fixed, and 401 and 461 were the rest. No fix is possible for a stripe without a quorum: any advertiser's saved events may lie in it, so a fresh answer could be wrong. |
+| Spreading by load (W30) | It stays off by default, since most of 0.5.0's losses were on spread partitions. Spreading clicks, or ids that a plugin defines, would be a feature. |
+| Order on a spread partition (W31) | Order decides only which copy of an id counts, and which clicks pass a cap. Copies share a stripe and clicks stay in the home, so both keep it, and no count differs. Other positions would need one log. |
+| Added types and sums (W32) | Bug 564. The fields that Kestrel defines are ids, names and times, and a sum of one is refused by name. 2^46 events are six years of all traffic in one campaign. |
+| Large views (W33) | Bugs 393 and 541 to 543 |
+| `types` and `missing` (W34) | Bugs 525, 527 and 529. The pages show `missing` beside amounts. Spend, previews and invoices have no invalid counts for any type, impressions included. |
+| Sources (W35) | Bugs 510 and 563. No fix is possible for a table that is cut inside its last cell: it has the bytes of a whole one. |
+| Tokens (W36) | Bugs 554 and 565. The rest leave no evidence, as the guarantees explain for each. |
+| Changes that expired unread (W37) | No fix is possible, since retention has deleted those counts. The feed names their range, so none is skipped in silence. |
+| Full load across regions, under TLS and in an upgrade (W38) | They need speed or more machines, and are only listed. |
 
 ## Test
 
