@@ -16,6 +16,15 @@ request.
 
 **Test.** `tests/measures/test_replayed_sums.py`
 
-**Still open.** A model that tested the fix blocked one accepted event, and sent one new one. Counts and amount then stay as billed, so there is no adjustment, and nothing asks.
-Consent is stored only as an adjustment's lines. So a fix needs a line that changes nothing, which the check of invoices would call a difference, also on older nodes.
-It needs level 6, and has not been built. `tests/known_bugs/test_524_as_many_missing_events.py` shows it.
+## Exactly as many
+
+A model that tested the fix blocked one accepted event, and sent one new one. Counts and amount then stayed as billed, so there was no adjustment, and nothing asked.
+Exchanged rules and moved prices did the same.
+
+**Fix.** Such a campaign gets an adjustment of 0, which asks like any other and stores the consent. The check of an invoice can't derive that line, so it
+takes the campaign from the invoice, and recounts its figures. 0.5.0 would call the line a difference. So below level 6 the invoice asks, but leaves the line out.
+
+**Other options.** Asking after every replay would stop each advertiser that has both invalid and missing events, whenever a block list grows. So the two
+epochs' rules are compared: if they only became stricter and no count changed, no verdict did. Stored lists are compared only by their digests.
+
+**Cost.** A changed stored list, or a newly accepted loss, asks once even if no event is new. An invoice that must compare rules is drafted twice. Not timed.

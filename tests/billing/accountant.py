@@ -48,6 +48,7 @@ class Accountant:
         """Of the next invoice to issue, which may not yet be the period's own."""
         timeline = self.world.timeline
         job = replace(Drafting.of(timeline, 0, self.advertiser, period), archives=timeline.select("archive"))
+        job = replace(job, rules={epoch.number: epoch for _, epoch in timeline.schedule})
         booking = book_invoice(self.world.store, job, dry_run=False, shows_author=False)
         for _, epoch in timeline.schedule:
             if epoch.number in booking.unpinned:

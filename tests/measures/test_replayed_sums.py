@@ -2,6 +2,8 @@
 
 import pytest
 
+from kestrel.billing.late import blocks_all_of
+from kestrel.counting.epoch import Epoch, Rules
 from kestrel.times import format_time
 from tests.dashboard.pages import HOUR, QUICK, events, minutes_ago, save, set_rates
 from tests.known_bugs.clusters import order
@@ -26,18 +28,64 @@ def test_a_replay_beside_a_late_event_is_a_cause_if_it_sums_another_field(start_
     assert invoice(cluster, start + HOUR).json()["adjustments"][0]["causes"] == causes
 
 
-def test_late_events_without_a_value_do_not_pass_for_accepted_ones_that_were_blocked(start_cluster):
+def check_asks_once(cluster, start, missing, causes):
+    refusal = invoice(cluster, start + HOUR)
+    assert (refusal.status, b"have no value: %d " % missing in refusal.body) == (409, True)
+    issued = invoice(cluster, start + HOUR, accept_missing=True).json()
+    assert [(each["amount"], each["causes"]) for each in issued["adjustments"]] == [("0.00", causes)]
+    assert cluster.post(f"/v1/invoices/{issued['id']}/verify").json()["ok"]
+    assert cluster.cli("invoice", "evidence", issued["id"], "-o", str(cluster.dir / "records.csv")).returncode == 0
+    assert invoice(cluster, start + 2 * HOUR).json()["adjustments"] == []
+
+
+@pytest.mark.parametrize("late", [8, 10])
+def test_late_events_without_a_value_do_not_pass_for_accepted_ones_that_were_blocked(start_cluster, late):
     cluster, start = start_cluster(*QUICK), minutes_ago(600)
     set_rates(cluster, "a", prices=BY_SUM)
     save(cluster, events(10, "a", time=start, publisher="bots"))
     order(cluster, sums={"impression": "price"}, replay_from=start)
     assert invoice(cluster, start, accept_missing=True).status == 200
-    save(cluster, events(8, "a", time=start))
+    save(cluster, events(late, "a", time=start))
     order(cluster, add={"block_publishers": ["bots"]}, replay_from=start)
-    refusal = invoice(cluster, start + HOUR)
-    assert (refusal.status, b"have no value: 8" in refusal.body) == (409, True)
-    assert invoice(cluster, start + HOUR, accept_missing=True).status == 200
-    assert invoice(cluster, start + 2 * HOUR).status == 200
+    check_asks_once(cluster, start, late, ["amendment", "epoch"])
+
+
+def test_stricter_rules_that_change_no_count_keep_the_consent_and_other_rules_do_not(start_cluster):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    set_rates(cluster, "a", prices=BY_SUM)
+    save(cluster, events(4, "a", time=start, publisher="bots") + events(4, "a", time=start, publisher="news"))
+    order(cluster, rules={"block_publishers": ["bots"]}, replay_from=start)
+    assert invoice(cluster, start, accept_missing=True).status == 200
+    order(cluster, add={"block_publishers": ["unseen"]}, replay_from=start)
+    assert invoice(cluster, start + HOUR).json()["adjustments"] == []
+    order(cluster, rules={"block_publishers": ["news"]}, replay_from=start)
+    check_asks_once(cluster, start + HOUR, 4, ["epoch"])
+
+
+def test_a_price_that_moves_to_as_many_other_events_without_a_value_asks(start_cluster):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    halves = [{"from": format_time(each)} for each in (start, start + HOUR // 2)]
+    set_rates(cluster, "a", prices=BY_SUM, **halves[0])
+    set_rates(cluster, "a", **halves[1])
+    save(cluster, events(4, "a", time=start) + events(4, "a", time=start + HOUR // 2))
+    assert invoice(cluster, start, accept_missing=True).status == 200
+    set_rates(cluster, "a", **halves[0])
+    set_rates(cluster, "a", prices=BY_SUM, **halves[1])
+    check_asks_once(cluster, start, 4, ["rates"])
+
+
+@pytest.mark.parametrize(
+    ("strict", "kind", "expected"),
+    [
+        (Rules(("a", "b"), max_clicks_per_user=2), "impression", True),
+        (Rules(("a", "b"), max_clicks_per_user=2), "click", False),
+        (Rules(("a",), max_clicks_per_user=1), "click", True),
+        (Rules(("a",)), "click", False),
+        (Rules(("b",)), "impression", False),
+    ],
+)
+def test_which_rules_surely_admit_nothing_new(strict, kind, expected):
+    assert blocks_all_of(Epoch(3, strict), Epoch(2, Rules(("a",), max_clicks_per_user=2)), kind) == expected
 
 
 def test_a_first_sum_keeps_the_consent_and_another_field_does_not(start_cluster):

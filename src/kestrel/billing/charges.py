@@ -10,6 +10,7 @@ from kestrel.billing.books import Billable, Cause, Charge, Count, Epochs, Invoic
 from kestrel.billing.money import Price, TypePrice, add_up
 from kestrel.billing.tariff import Tariff
 from kestrel.billing.usage import NOTHING, Usage
+from kestrel.timeline.absences import outside
 
 Traffic = Sequence[tuple[int, Usage]]
 """One campaign's usage in each part of a period, after the part's first minute."""
@@ -20,6 +21,8 @@ LateEvents = Callable[[Period, int, Epochs], Mapping[str, int] | None]
 if these epochs agree on duplicates, so that the counts say as much."""
 SumChanges = Callable[[str, Epochs, Epochs], Set[tuple[str | None, str | None]]]
 """For a type, and a period's earlier and later epochs: the old and new field, wherever its minutes sum another."""
+MayAdmit = Callable[[str, Epochs, Epochs], bool]
+"""Whether an event of a type can be invalid under the first epochs of a period, and valid under the second."""
 
 
 class Since(Struct, frozen=True):
@@ -27,6 +30,10 @@ class Since(Struct, frozen=True):
 
     late: LateEvents
     sums: SumChanges
+    may_admit: MayAdmit
+    incomplete_in: Callable[[int, int], Iterable[Period]]
+    restates: bool
+    """Whether a campaign gets an adjustment of nothing if its events without a value may be other ones now."""
 
 
 class _Billed(Struct):
@@ -60,8 +67,19 @@ def price(parts: Mapping[int, Billable], tariff: Tariff, digits: int) -> tuple[L
     return tuple(line for campaign, traffic in campaigns for line in _lines(campaign, traffic, tariff, digits))
 
 
-def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, since: Since | None = None) -> Charge:
-    """Each amount is the campaign's rounded lines less all that was billed for it, so rounding never adds up."""
+def adjust(
+    count: Count,
+    tariff: Tariff,
+    account: Account,
+    corrects: str,
+    since: Since | None = None,
+    as_in: Iterable[Line] = (),
+) -> Charge:
+    """Each amount is the campaign's rounded lines less all that was billed for it, so rounding never adds up.
+
+    No recount shows why an adjustment of nothing was made. So a check gives the lines that were issued, `as_in`.
+    """
+    stated = {line.campaign: line.causes for line in as_in if not (line.usage or Decimal(line.amount))}
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
     due, restated, accepted = [], [], _accepted_missing(account)
     for campaign in sorted(traffic.keys() | billed.keys()):
@@ -70,14 +88,19 @@ def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, since:
         more, amount = sum((line.usage for line in lines), NOTHING) - before.usage, amount_of(lines, digits)
         # A new `of_sum` for minutes without a sum changes no amount, but it must not pass unnoticed.
         more_missing = _missing(lines) - accepted.get(campaign, Counter())
-        if not more and amount == before.amount and not more_missing:
-            continue
-        at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
-        # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
-        recounted = more or (before.invoice.revision and at_old_prices != before.amount)
-        causes = _why_recounted(campaign, more, count, before, since) if recounted else []
-        if at_old_prices != amount or (more_missing and not causes):
-            causes.append("rates")
+        if more or amount != before.amount or more_missing:
+            at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
+            # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
+            recounted = more or (before.invoice.revision and at_old_prices != before.amount)
+            causes = _why_recounted(campaign, more, count, before, since) if recounted else []
+            if at_old_prices != amount or (more_missing and not causes):
+                causes.append("rates")
+        elif since and since.restates and (types := {name for _, name, _ in +_missing(lines)}):
+            causes = _why_exchanged(campaign, types, count, before, since)
+            if _reprices_missing(campaign, parts, tariff, before.invoice.revision):
+                causes.append("rates")
+        else:
+            causes = [*stated.get(campaign, ())]
         if causes:
             difference = format(add_up([amount, before.amount.copy_negate()]), "f")
             due.append(
@@ -186,6 +209,29 @@ def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, 
     summed = (name for usage in (billed.usage, change) for name, each in (usage.types or {}).items() if each.sum)
     is_summed_anew = since and any(since.sums(name, last.epochs, count.epochs) for name in summed)
     return ["amendment"] if is_left_alone and not is_summed_anew else ["amendment", "epoch"]
+
+
+def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed, since: Since) -> list[Cause]:
+    """What may have put other events of these types in the place of those without a value, though no figure changed."""
+    causes, last = set[Cause](), billed.charge
+    if any(outside(billed.invoice.incomplete, *lost) for lost in since.incomplete_in(*last.period)):
+        causes.add("amendment")
+    for name in types if count.epochs != last.epochs else ():
+        before, now = (None if each is None else each.get(campaign, 0) for each in (_invalid_of(last), count.invalid))
+        may_have_come = before is None or before != now or since.may_admit(name, last.epochs, count.epochs)
+        may_have_gone = now != 0 and since.may_admit(name, count.epochs, last.epochs)
+        fields = since.sums(name, last.epochs, count.epochs)
+        if (may_have_come and may_have_gone) or (any(old for old, _ in fields) and any(new for _, new in fields)):
+            causes.update(_why_recounted(campaign, NOTHING, count, billed, since))
+    return sorted(causes)
+
+
+def _reprices_missing(campaign: str, traffic: Traffic, tariff: Tariff, revision: int) -> bool:
+    """Whether any event without a value has got another `of_sum` since that revision."""
+    return revision != tariff.latest.number and any(
+        _missing(_lines(campaign, [part], tariff, 0)) - _missing(_lines(campaign, [part], tariff.as_of(revision), 0))
+        for part in traffic
+    )
 
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:

@@ -1,6 +1,7 @@
 """Works out what to book for new rates or an invoice. It runs in a worker, so no event loop decodes either."""
 
 from collections.abc import Iterable, Mapping
+from functools import cache
 from pickle import PickleBuffer
 
 from msgspec import UNSET, Struct
@@ -11,11 +12,12 @@ from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
-from kestrel.billing.late import duplicates_versions, late_events, sum_changes
+from kestrel.billing.late import EpochChanges, duplicates_versions, late_events
 from kestrel.billing.money import RATES_KEY, NewRates, Rates, check_types
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
 from kestrel.billing.volumes import write_volume
+from kestrel.counting.epoch import Epoch
 from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.messages import decode_json
@@ -71,6 +73,8 @@ class Drafting(Struct, frozen=True):
     versions: dict[int, set[int]]
     """By epoch, whose ideas of a duplicate it has."""
     archives: list[FileRef] | None = None
+    rules: dict[int, Epoch] | None = None
+    """The scheduled epochs in full. They come with `archives`."""
     accepts_missing: bool = False
 
     @classmethod
@@ -220,11 +224,14 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
     late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
-    sums = sum_changes(store, timeline.schedule, job.shared)
-    drafts = ledger.draft(timeline, subject, tariff, issued, counts, charges.Since(late, sums))
+    changes = EpochChanges(store, timeline.schedule, job.shared, job.rules)
+    # Earlier releases can't verify an adjustment of nothing. So below level 6 it asks, but no consent is stored.
+    restates = timeline.level >= 6 or not job.accepts_missing
+    since = charges.Since(late, cache(changes.sums), cache(changes.may_admit), timeline.incomplete_in, restates)
+    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since)
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
-        ledger.check_nothing_missing(drafts.values(), issued.values(), sums)
+        ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)
     return drafts, False
 
 

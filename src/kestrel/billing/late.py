@@ -1,7 +1,7 @@
-"""Finds the late events and new sums of a period that was billed, which give an adjustment its causes. For a worker."""
+"""Finds what gives an adjustment its causes: a billed period's late events, new sums and new rules. For a worker."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
 
 import pyarrow.compute as pc
@@ -9,9 +9,9 @@ import pyarrow.compute as pc
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.scan import Selection
 from kestrel.billing.books import Epochs, Period, View, epoch_key
-from kestrel.billing.charges import LateEvents, SumChanges
+from kestrel.billing.charges import LateEvents
 from kestrel.billing.stored import decode
-from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.epoch import LISTS, Epoch, Schedule
 from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.versions import duplicates_version
 from kestrel.errors import KestrelError
@@ -21,7 +21,7 @@ from kestrel.timeline.timeline import Timeline
 
 
 class NeedsArchives(KestrelError):
-    """Few invoices do, and the list of archives is long, so a job gets it only when it asks."""
+    """Few invoices do, and the list of archives and the rules are long, so a job gets them only when it asks."""
 
 
 def duplicates_versions(epoch: Epoch) -> set[int]:
@@ -65,29 +65,62 @@ def late_events(
     return count
 
 
-def sum_changes(store: FileStore, schedule: Schedule, shared: View) -> SumChanges:
-    """An epoch that is neither scheduled nor pinned may have summed anything, so it gets a field of its own."""
-    scheduled = {epoch.number: epoch for _, epoch in schedule}
+class EpochChanges:
+    """Compares the epochs under which a period was billed, or is counted now."""
 
-    @cache
-    def find(number: int) -> Epoch | None:
-        if number in scheduled:
-            return scheduled[number]
-        pinned = shared.get(store, epoch_key(number))
-        return decode(pinned, Epoch) if pinned else None
+    def __init__(self, store: FileStore, outline: Schedule, shared: View, rules: Mapping[int, Epoch] | None) -> None:
+        @cache
+        def pinned(number: int) -> Epoch | None:
+            stored = shared.get(store, epoch_key(number))
+            return decode(stored, Epoch) if stored else None
 
-    def schedule_of(name: str, epochs: Epochs) -> Schedule:
-        return [(start, find(number) or Epoch(number, sums={name: f"?{number}"})) for start, _, number in epochs]
+        self._outlined, self._rules, self._pinned = {epoch.number: epoch for _, epoch in outline}, rules, pinned
 
-    @cache
-    def changes(name: str, earlier: Epochs, later: Epochs) -> set[tuple[str | None, str | None]]:
-        before, after = schedule_of(name, earlier), schedule_of(name, later)
-        return {
-            (old.sums.get(name), new.sums.get(name))
-            for first, until, _ in earlier
-            for start, end, old in piece_ranges(before, first, until)
-            for _, _, new in piece_ranges(after, start, end)
-            if old.sums.get(name) != new.sums.get(name)
-        }
+    def sums(self, name: str, earlier: Epochs, later: Epochs) -> set[tuple[str | None, str | None]]:
+        """An epoch that is neither scheduled nor pinned may have summed anything, so it gets a field of its own."""
 
-    return changes
+        def find(number: int) -> Epoch:
+            return self._outlined.get(number) or self._pinned(number) or Epoch(number, sums={name: f"?{number}"})
+
+        fields = ((old.sums.get(name), new.sums.get(name)) for old, new in _side_by_side(find, earlier, later))
+        return {(old, new) for old, new in fields if old != new}
+
+    def may_admit(self, name: str, first: Epochs, second: Epochs) -> bool:
+        """An epoch that is neither scheduled nor pinned may have blocked anything, so it gets its own definition."""
+        if (rules := self._rules) is None:
+            raise NeedsArchives("whether an invoice must ask depends on the rules")
+
+        def find(number: int) -> Epoch:
+            return rules.get(number) or self._pinned(number) or Epoch(number, definition=-number)
+
+        return not all(blocks_all_of(other, one, name) for one, other in _side_by_side(find, first, second))
+
+
+def _side_by_side(find: Callable[[int], Epoch], first: Epochs, second: Epochs) -> Iterator[tuple[Epoch, Epoch]]:
+    ones, others = ([(start, find(number)) for start, _, number in epochs] for epochs in (first, second))
+    for since, until, _ in first:
+        for start, end, one in piece_ranges(ones, since, until):
+            for _, _, other in piece_ranges(others, start, end):
+                yield one, other
+
+
+def blocks_all_of(strict: Epoch, lax: Epoch, kind: str) -> bool:
+    """Whether each event of a type that is invalid under `lax` surely is so under `strict`."""
+    if strict.definition != lax.definition:
+        return False
+    if lax.needs_screening() and strict.number != lax.number and (strict.exempt or lax.exempt):
+        return False
+    if kind == "click" and (cap := lax.rules.max_clicks_per_user) is not None:
+        # A click that is blocked leaves its place under the cap to another.
+        lower = strict.rules.max_clicks_per_user
+        if lower is None or lower > cap or not _has_filters_of(lax, strict):
+            return False
+    return _has_filters_of(strict, lax)
+
+
+def _has_filters_of(strict: Epoch, lax: Epoch) -> bool:
+    return (
+        lax.rules.custom.items() <= strict.rules.custom.items()
+        and all({*getattr(lax.rules, rule)} <= {*getattr(strict.rules, rule)} for rule in LISTS)
+        and all(rule in strict.lists and strict.lists[rule].digest == each.digest for rule, each in lax.lists.items())
+    )

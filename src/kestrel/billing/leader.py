@@ -201,9 +201,9 @@ class Clerk:
                 partition.timeline, request.partition, request.advertiser, request.period, request.by
             )
             basis = replace(basis, accepts_missing=request.accepts_missing)
-            if with_archives:
-                basis = replace(basis, archives=partition.timeline.select("archive"))
             epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
+            if with_archives:
+                basis = replace(basis, archives=partition.timeline.select("archive"), rules=epochs)
             job = drafting.book_invoice, basis, request.dry_run, request.shows_author
             files = [*basis.blocks, *basis.books.volumes, *(basis.archives or ())]
             lane: Lane = "audit" if with_archives else "books"  # No other invoice waits for the bucket.

@@ -229,7 +229,7 @@ def differences(
         lines = charges.undated_lines(invoice, recount, account)
     elif account:
         count = Count(*charge.period, charge.epochs, {start: dict(part) for start, part in recount.items()}, None)
-        adjustment = charges.adjust(count, known, account, charge.corrects)
+        adjustment = charges.adjust(count, known, account, charge.corrects, as_in=charge.lines)
         lines = adjustment.lines + adjustment.restated
     else:
         lines = charges.price(recount, known, invoice.digits)
