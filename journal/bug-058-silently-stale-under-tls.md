@@ -37,6 +37,23 @@ answer without an age, such as CSV, spend or a 304, is taken to be 2 s old.
 ## Cost
 
 A reader behind a relay that is seconds late must connect again. The bound can be twice the true wait, so some are dropped early.
-`age_ms` still leaves out the time in the relay, as it does the network's.
 
 [Bug 234](bug-234-paused-after-the-stamp.md#the-last-025-s) ended the relay's grace of 0.25 s.
+
+## The age itself
+
+An answer that waited in the relay, but not until it was stale, kept its `age_ms`. That could be 2.7 s too low.
+
+The relay now raises the age in place (`http/ages.py`). A frame's deadline says what it must be. Only the first 8 KiB of frames with a deadline are searched,
+so raw events are never touched. An age of three digits is followed by a space, so no length changes.
+
+| Option | Why not |
+|---|---|
+| End the connection after 0.25 s | One slow iteration of the node would drop its readers, who then all shake hands again. |
+| State a larger allowance under TLS | Answers would turn stale earlier, and a longer wait would still need the first option. |
+| Mend gzip's checksum | It may come megabytes later, in another frame. Instead, 32 bytes of white space follow the age, and spaces and tabs are chosen there so that the checksum stays. |
+
+My first version rounded the age before comparing it, and raised an error for a slow client, whose time is minus infinity. An existing test caught that.
+
+It costs one search for each relayed answer, and 32 bytes for each gzipped one. Streams' messages are encrypted and written in batches, after one look at the clock.
+A pause inside a batch is a delay of the network, as in bug 234. `tests/gateway/test_relayed_ages.py` shows the bug.

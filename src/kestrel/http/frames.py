@@ -1,10 +1,13 @@
 """What a serving process writes to the relay: its output in frames, each with the time by which it must be sent. Pure.
 
 An answer that calls its counts fresh is only true for a while, and a node that stands still may hold it for longer.
+After a shorter wait, the age that it states is raised.
 """
 
 import math
 import struct
+
+from kestrel.http import ages
 
 _HEADER = struct.Struct("dQ")
 
@@ -18,9 +21,14 @@ def undated(content: bytes) -> bytes:
     return _HEADER.pack(math.inf, len(content)) + content
 
 
-def lasting(frame: bytes, until: float) -> bytes | None:
-    """The content of one whole frame, if it may still be sent at that time."""
-    return frame[_HEADER.size :] if _HEADER.unpack_from(frame)[0] >= until else None
+def lasting(frame: bytes, sent_at: float, until: float) -> bytes | None:
+    """The content of one whole frame, if it stays fresh `until` then."""
+    deadline = _HEADER.unpack_from(frame)[0]
+    return _as_of(sent_at, frame[_HEADER.size :], deadline) if deadline >= until else None
+
+
+def _as_of(now: float, content: bytes, deadline: float) -> bytes:
+    return content if deadline == math.inf else ages.brought_up_to_date(content, deadline - now)
 
 
 class Outdated(Exception):
@@ -67,7 +75,7 @@ class FrameReader:
             deadline, size = _HEADER.unpack_from(data)
             if _HEADER.size + size == len(data) and deadline >= now:  # The usual case, which needs no loop.
                 self.earliest = min(self.earliest, deadline)
-                return data[_HEADER.size :]
+                return _as_of(now, data[_HEADER.size :], deadline)
         data, self._header = self._header + data, b""
         at = self._left
         pieces = [data[:at]] if at else []
@@ -75,8 +83,10 @@ class FrameReader:
             deadline, size = _HEADER.unpack_from(data, at)
             if deadline < now:
                 raise Outdated
+            if deadline < math.inf and at + _HEADER.size + min(size, ages.REACH_BYTES) > len(data):
+                break  # Its age may be yet to come.
             self.earliest = min(self.earliest, deadline)
             at += _HEADER.size + size
-            pieces.append(data[at - size : at])
+            pieces.append(_as_of(now, data[at - size : at], deadline))
         self._header, self._left = data[at:], max(0, at - len(data))
         return b"".join(pieces)

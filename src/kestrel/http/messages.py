@@ -201,7 +201,6 @@ class Feed:
 
     __slots__ = (
         "_early",
-        "_early_fresh_until",
         "_outlet",
         "closed",
         "congested",
@@ -222,8 +221,7 @@ class Feed:
         self.takes_advice = False
         """Its reader asked for comments. Others may expect every message to begin with its id."""
         self._outlet: Outlet | None = None
-        self._early: list[bytes] = []
-        self._early_fresh_until = math.inf
+        self._early: list[tuple[list[bytes], float]] = []
 
     def send(self, data: bytes, has_lapsed: Callable[[], bool] = bool, fresh_until: float = math.inf) -> bool:
         """Sends nothing, and returns False, if the data `has_lapsed` just before the write."""
@@ -244,8 +242,7 @@ class Feed:
         if self._outlet is not None:
             self._outlet.push(pieces, fresh_until)
         elif not self.closed:
-            self._early += pieces
-            self._early_fresh_until = min(self._early_fresh_until, fresh_until)
+            self._early.append((pieces, fresh_until))
         return True
 
     def fail(self, error: KestrelError) -> None:
@@ -264,7 +261,8 @@ class Feed:
 
     def attach(self, outlet: Outlet) -> None:
         """The server calls this once it has sent the response's head."""
-        outlet.push([b"".join(self._early)], self._early_fresh_until)
+        for pieces, fresh_until in self._early:
+            outlet.push(pieces, fresh_until)
         self._early.clear()
         if self.closed:
             outlet.end_stream()

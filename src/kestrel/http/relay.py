@@ -1,7 +1,7 @@
 """Lets another process answer a TLS connection, whose session can't leave this one.
 
 That process gets one end of a local socket pair, and the relay copies bytes between the other end and the client,
-without looking at them. Streams' messages take a shared channel instead (`outbox.py`).
+changing only an answer's age (`ages.py`). Streams' messages take a shared channel instead (`outbox.py`).
 When the process hands its end back, the connection is served here again, with no relay.
 So only reads are ever answered through it. See `journal/tls-in-the-node.md`.
 """
@@ -241,12 +241,12 @@ class Relay:
             packet = channel.recv(outbox.PACKET_BYTES)
         except BlockingIOError:
             return False
-        links, deadline = self._links, uptime() + _BATCH_S
+        links, sent_at, deadline = self._links, uptime() + TARGET_S, uptime() + _BATCH_S
         names, together, contents = dict[_ClientEnd, bytes](), list[_ClientEnd](), list[bytes]()
         for name, after_bytes, frame in outbox.decode(packet):  # A packet has one message at most for each link.
             if (link := links.get(name)) is not None and link.other.is_next(after_bytes, frame):
                 names[link] = name
-                if link.unsent_bytes or link.unsettled or (content := frames.lasting(frame, deadline)) is None:
+                if link.unsent_bytes or link.unsettled or (content := frames.lasting(frame, sent_at, deadline)) is None:
                     link.other.pass_on(frame)
                 else:
                     together.append(link)

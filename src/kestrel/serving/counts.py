@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from typing import Annotated
@@ -19,7 +18,7 @@ from kestrel.names import partition_of
 from kestrel.serving import calendar, held, render, source
 from kestrel.serving.host import Asker
 from kestrel.serving.render import Watermark
-from kestrel.serving.rendered import Tag, takes_gzip
+from kestrel.serving.rendered import Packer, Tag, takes_gzip
 from kestrel.serving.windows import Query, Top
 from kestrel.times import format_time, uptime
 from kestrel.topics import topic
@@ -28,7 +27,6 @@ from kestrel.workers.fair import PROMPT, Haste
 FEW_WINDOWS = 200
 """A range with more is cut into its windows by a worker."""
 _PIECE_TIMEOUT_S = 30.0
-_GZIP_WBITS = 31
 
 
 @topic(0x9D52EC2C)
@@ -131,7 +129,7 @@ class _Answer:
         self._tag = (counts.tag or _tag_of(counts.windows)).decode() if is_poll else ""
         self._is_known = is_poll and self._tag in request.headers.get("if-none-match", "")
         self._stale = self._lacks_rest = False
-        self._packer: zlib._Compress | None = None
+        self._packer: Packer | None = None
 
     def is_known(self) -> bool:
         """Whether a 304 will do. The rest is then not needed, so the choice is final."""
@@ -152,8 +150,6 @@ class _Answer:
                 )
             if self._lacks_rest:
                 return problem(Unavailable("this gateway was held up until its answer was out of date; ask again"))
-            if takes_gzip(request.headers.get("accept-encoding", "")):
-                headers["Content-Encoding"], self._packer = "gzip", zlib.compressobj(1, wbits=_GZIP_WBITS)
         if self._stale:
             metrics.STALE_ANSWERS.inc()
         if self._is_csv:
@@ -165,9 +161,10 @@ class _Answer:
             }
         else:
             kind, ranked = JSON, b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
-            first = b"".join(
-                (render.answer_opening(request.advertiser, counts.fields), ranked, mark.fields(age_ms), counts.windows)
-            )
+            first = render.answer_opening(request.advertiser, counts.fields) + ranked + mark.fields(age_ms)
+            if self._tag and takes_gzip(request.headers.get("accept-encoding", "")):
+                headers["Content-Encoding"], self._packer, first = "gzip", Packer(first), b""
+            first += counts.windows
         body = self._encoded(first, counts.rest is None)
         return Response(body, 200, kind, headers, good_until=good_until, fresh_until=fresh_until)
 
@@ -180,9 +177,7 @@ class _Answer:
 
     def _encoded(self, text: bytes, is_last: bool) -> bytes:
         text += b"]}" if is_last and not self._is_csv else b""
-        if (packer := self._packer) is None:
-            return text
-        return packer.compress(text) + packer.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
+        return self._packer.pack(text, is_last) if self._packer else text
 
 
 async def get(

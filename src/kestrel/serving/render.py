@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from kestrel import levels, limits, metrics
 from kestrel.counting.figures import Tally as Tally
+from kestrel.http import ages
 from kestrel.serving.table import Table
 from kestrel.times import format_minute, format_time, uptime
 
@@ -120,7 +121,7 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
         replayed = f',"replayed_through":{self.replayed_through}' if self.replayed_through else ""
         return (
             f',"as_of":"{format_time(self.as_of)}","stale":{_boolean(is_stale(age_ms))},'
-            f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
+            f'"age_ms":{ages.as_text(age_ms)},"cursor":{self.position},'
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
             f'"floor":"{format_minute(self.floor)}","raw_floor":"{format_minute(self.floor + self.without_records)}"'
             f'{replayed},"windows":['

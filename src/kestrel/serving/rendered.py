@@ -6,6 +6,8 @@ import zlib
 
 from xxhash import xxh3_64
 
+from kestrel.http import ages
+
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _LAST_BLOCK = b"\x01\0\0\xff\xff"
 _OPEN_VERSION = re.compile(rb'"closed":false,"version":\d+')
@@ -56,7 +58,7 @@ class Rendered:
         """`before + text(version) + after`. What varies goes between the compressed parts as stored blocks."""
         if self._width != len(version):
             self._deflate(len(version))
-        text = self.text(version)
+        before, text = ages.for_gzip(before), self.text(version)
         checksum = zlib.crc32(after, zlib.crc32(text, zlib.crc32(before)))
         trailer = struct.pack("<II", checksum, len(before) + len(text) + len(after))
         blocks = _stored(before), _stored(version).join(self._deflated), _stored(after)
@@ -69,6 +71,22 @@ class Rendered:
             self._deflated.append(compressor.compress(part) + compressor.flush(zlib.Z_SYNC_FLUSH))
             compressor.compress(bytes(width))
             compressor.flush(zlib.Z_SYNC_FLUSH)
+
+
+class Packer:
+    """Makes gzip of an answer that comes in pieces. Its opening states the age, and is not compressed."""
+
+    def __init__(self, opening: bytes) -> None:
+        opening = ages.for_gzip(opening)
+        self._unsent, self._compressor = _GZIP_HEADER + _stored(opening), zlib.compressobj(1, wbits=-zlib.MAX_WBITS)
+        self._checksum, self._size = zlib.crc32(opening), len(opening)
+
+    def pack(self, text: bytes, is_last: bool) -> bytes:
+        self._checksum, self._size = zlib.crc32(text, self._checksum), self._size + len(text)
+        packed, self._unsent = self._unsent + self._compressor.compress(text), b""
+        if not is_last:
+            return packed + self._compressor.flush(zlib.Z_SYNC_FLUSH)
+        return packed + self._compressor.flush() + struct.pack("<II", self._checksum, self._size % 2**32)
 
 
 def _stored(data: bytes) -> bytes:
