@@ -22,6 +22,7 @@ from kestrel.overload import Level, Overload
 from kestrel.storage.bucket import TRAFFIC, Bucket
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
+from kestrel.times import TICK_S
 from kestrel.workers import pool as workers
 from kestrel.workers import priority
 from kestrel.workers.liveness import signs_of_life
@@ -227,33 +228,38 @@ def sessions(store):
     return os.getsid(0), Path("/proc/self/autogroup").read_text() if Path("/proc/self/autogroup").exists() else None
 
 
-@pytest.fixture
-async def bucket_in_step(monkeypatch):
-    """Each read waits for a turn of the loop, so that a stall of the pacer is not taken for a lack of pacing."""
-    loop = asyncio.get_running_loop()
-
-    def forward(handler):
-        turned = threading.Event()
-        loop.call_soon_threadsafe(turned.set)
-        turned.wait(10)
-        handler.forward()
-
-    monkeypatch.setattr("tests.s3._Forward.do_GET", forward)
-
-
-@pytest.mark.usefixtures("bucket_in_step")
 async def test_what_a_worker_reads_from_the_bucket_is_charged_while_it_runs_and_reported(pool, s3, monkeypatch):
+    """The bucket serves 1 MiB for each tick of the pacer's clock, so any machine would read 50 MiB unpaced."""
     monkeypatch.setattr(workers, "HUNG_S", HUNG_S)  # A worker that waits for a slow bucket shows no sign of life.
     node, ref = pool.node, FileRef("0/a.parquet", "archive", MIB, b"", 1, 0, 1, bucket=s3.url)
     s3.put("history/0/a.parquet", bytes(ref.size))
     await pool.run("replay", download, ref, 1)
-    node.pacer, before, served = Pacer(node, "4"), TRAFFIC.bytes_read, s3.bytes_read
+    pid, reads, ticks = await pool.run("replay", compute, 0), [], 0
+
+    def forward(handler):
+        reads.append(turn := threading.Event())
+        if turn.wait(60):
+            handler.forward()
+
+    def now():
+        nonlocal ticks
+        if node.pacer.holds(pid):
+            ticks += 1
+        elif reads:
+            ticks += 1
+            reads.pop().set()
+        return Now(ticks * TICK_S, round(ticks * TICK_S * 1000))
+
+    monkeypatch.setattr("tests.s3._Forward.do_GET", forward)
+    node.pacer = Pacer(SimpleNamespace(**vars(node) | {"now": now}), "4")
+    before, served = TRAFFIC.bytes_read, s3.bytes_read
     node.spawn(node.pacer.run())
     job = asyncio.ensure_future(pool.run("replay", download, ref, 1000))
     await until(lambda: TRAFFIC.bytes_read >= before + MIB, 300, 0.01)  # It may wait long for a core.
-    await asyncio.sleep(2)
+    first = ticks
+    await until(lambda: ticks >= first + 2 / TICK_S, 300, 0.01)
     node.pacer.budget.rate = 0
-    await asyncio.sleep(0.5)
+    await until(lambda: ticks >= first + 2.5 / TICK_S, 300, 0.01)
     assert not job.done() and MIB <= TRAFFIC.bytes_read - before <= s3.bytes_read - served < 24 * MIB
     job.cancel()
 
