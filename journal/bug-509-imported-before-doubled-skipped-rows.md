@@ -12,7 +12,12 @@
   2.1 s the next time, on a shared machine.
   A new event that equals another file's in every compared field is rejected too, and
   needs a file of its own. An ingest token can test guesses about imported events of those times.
-- **Still open:** 0.4.0 also left out rows whose time or campaign had been edited, and those aren't found. Nothing is looked up
-  below level 6, or by 0.5.0's loader.
+- **Edited rows:** 0.4.0 also left out rows whose time or campaign had been edited, and those are like no event. Once one row of a file is
+  found under another id, every row that the log lacks is now rejected, unless it follows all the found ones, in the file and in time.
+  So a row of such a file that was rejected for another reason can't be mended in place either.
+- **No fix is possible** for an edited row that does follow them, or whose file repeats no row exactly. Take file A, and file B whose last row is an edited copy
+  of one of A's. In one history 0.4.0 skips that row. In the other it imports B without the row, and a new event with the same text is appended later.
+  Files, log and flags are the same, and the right counts differ by one. Refusing both would end `--imported-before` for every file that has grown.
+  Nothing is looked up below level 6, or by 0.5.0's loader.
 - **Test:** `tests/loading/test_unrecorded_rows.py`, with the real 0.4.0.
-  `tests/known_bugs/test_509_edited_rows_that_were_skipped.py` shows the edited rows.
+  `tests/known_bugs/test_509_edited_rows_that_were_skipped.py` shows the edited last row.

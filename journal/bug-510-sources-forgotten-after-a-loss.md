@@ -10,7 +10,11 @@
 - **Other options:** refusing every new source with earlier events would stop the sending that recovers the lost rows. The digest
   can't be recovered from the ids.
 - **Cost:** those of 509. Every later import of such a file rejects the same rows again, and exits with 1.
-- **Still open:** an edit to a forgotten source's rows can't be noticed. A cluster that is restored from a later backup no longer
+- **Edited rows:** only the lost record could show an edit. So a new source is refused if the log lacks one of its rows, but has made ids in its
+  advertisers' minutes. The user then says which case it is, as after an upgrade: `--imported-before`, or a salt. Looking only for the file's own
+  rows would miss a campaign that was renamed in all of them. A new log that shares a minute with the one before is refused too, if it is older than the loss.
+- **Still open:** a row that is given to an advertiser of partition 0 looks like one of the lost rows, and a file whose times were all moved looks like a new one.
+  File and log are the same either way, so only refusing every import that recovers lost rows would stop those. A cluster that is restored from a later backup no longer
   knows that the loss was accepted.
 - **Test:** `tests/loading/test_unrecorded_rows.py`.
   `tests/known_bugs/test_510_forgotten_source.py` shows the unnoticed edit.

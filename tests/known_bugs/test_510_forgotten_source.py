@@ -1,4 +1,4 @@
-"""After partition 0 is lost, an edited row of a source counts beside its original."""
+"""After partition 0 is lost, a source's row that is given to one of that partition's advertisers counts again."""
 
 from kestrel.names import partition_of
 from tests.cluster import wait_until
@@ -14,7 +14,8 @@ def test_an_edit_to_a_forgotten_source_does_not_count_twice(start_cluster, tmp_p
     load.name = next(name for n in range(99) if partition_of(name := f"a{n}", 2) == 1)
     rows = [f"click,{load.name},c,{load.minute - 1000 + number},n\n" for number in range(5)]
     assert not load(rows)
-    rows[0] = rows[0].replace(",c,", ",edited,")
+    sound, other = load.name, next(name for n in range(99) if partition_of(name := f"a{n}", 2) == 0)
+    rows[1] = rows[1].replace(sound, other)
     assert "Nothing was sent" in load(rows) and load.clicks == 5
 
     lost, kept = ({each["node"] for each in partition["replicas"]} for partition in cluster.status()["partitions"])
@@ -25,7 +26,7 @@ def test_an_edit_to_a_forgotten_source_does_not_count_twice(start_cluster, tmp_p
     cluster.restart(*lost)
     wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
     cluster.wait_healthy()
-    assert "rows rejected" in load(rows)
-    (clicks,) = wait_until(lambda: [load.clicks], "the counts")
-    assert clicks in (5, 6)
-    require(clicks == 5, "the edited row counts beside its original")
+    load(rows)
+    assert wait_until(lambda: [load.clicks], "the counts") == [5]
+    load.name = other
+    require(wait_until(lambda: [load.clicks], "the counts") == [0], "the edited row counts beside its original")

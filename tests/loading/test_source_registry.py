@@ -18,8 +18,10 @@ def source(first_row, spans, salt=b""):
     return Source(fingerprint, int(array["first"].min()), int(array["last"].max()), array.tobytes())
 
 
-def record(stored, upgraded=0, oldest=0, imported_before=False, apart_from=(), **sources):
-    stored |= registry.changes_for(Claim(sources, imported_before, [*apart_from]), stored, upgraded, oldest)
+def record(stored, upgraded=0, oldest=0, imported_before=False, apart_from=(), new_times=(), **sources):
+    stored |= registry.changes_for(
+        Claim(sources, imported_before, [*apart_from], dict(new_times)), stored, upgraded, oldest
+    )
     for name in [name for name, value in stored.items() if not value]:
         del stored[name]
 
@@ -117,7 +119,22 @@ def test_a_source_grows_into_another_only_once_they_are_declared_to_differ():
     with pytest.raises(Conflict, match="'a' has grown to overlap the source 'b'"):
         record(stored, **grown("e", 99), **grown("a", 10))
     record(stored, apart_from="b", **grown("a", 10))
-    record(stored, **grown("a", 29))
+    for name in "ab":
+        with pytest.raises(Conflict, match="has grown to overlap"):
+            record(stored, new_times={name: (10, 19)}, **grown(name, 19))
+    record(stored, new_times={"a": (16, 29)}, **grown("a", 29))
     with pytest.raises(Conflict, match="--apart-from 'd'"):
         record(stored, apart_from="b", **grown("a", 30))
-    record(stored, **grown("a", 30), **grown("d", 36))
+    record(stored, new_times={"a": (30, 30)}, **grown("a", 30), **grown("d", 36))
+    record(stored, new_times={"a": (31, 35)}, **grown("a", 35))
+
+
+def test_growth_into_a_source_with_a_widened_span_is_refused(monkeypatch):
+    ours, theirs = source(b"a", [(1, 10, 30)]), source(b"b", [(key, 10, 20) for key in range(2, 50)])
+    record(stored := {}, theirs=theirs)
+    monkeypatch.setattr(registry, "STORED_BYTES", len(registry.encode(ours)) + len(registry.encode(theirs)))
+    record(stored, ours=ours)
+    assert not registry.decode(stored["theirs"]).spans
+    grown = source(b"a", [(1, 10, 30), (2, 10, 20)])
+    with pytest.raises(Conflict, match="has grown to overlap"):
+        record(stored, ours=replace(grown, fingerprint=replace(grown.fingerprint, version=2, rows=9)))

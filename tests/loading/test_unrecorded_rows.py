@@ -25,12 +25,15 @@ def test_rows_that_0_4_0_left_out_are_not_counted_again(old_cluster, earlier, tm
     rows = [f"click,{load.name},c,{load.minute - 540_000 + 7013 * number},n{number}\n" for number in range(40)]
     monkeypatch.setenv("KESTREL_TOKEN", cluster.token("admin"))
     old(rows[:20])
+    for at in 12, 19:
+        rows[at] = rows[at].replace(",c,", ",edited,")
     old(second := rows[10:15] + rows[20:30] + rows[15:20], "--lookalikes", "skip")
     assert load.clicks == 30
     for node in range(3):
         switch(cluster, node, sys.executable)
     wait_until(lambda: ok(cluster.post("/v1/upgrade/finish")))
 
+    wait_until(lambda: all(ok(cluster.get("/v1/sources", {"name": "s"}, node=n)).get("unrecorded") for n in range(3)))
     load.use(cluster)
     monkeypatch.setattr(screening, "KEYS_IN_LOOKUP", 7)
     monkeypatch.setattr(screening, "PLACES_IN_LOOKUP", 2)
@@ -63,9 +66,14 @@ def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cl
     cluster.restart(*lost)
     wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
     cluster.wait_healthy()
+    for edited in [*rows[:-1], rows[-1].replace(",c,", ",edited,")], [row.replace(",c,", ",edited,") for row in rows]:
+        assert "whether the row was edited" in load(edited) and clicks() == [0, 5]
     for _ in range(2):
         assert "5 rows rejected" in load(rows) and clicks() == [5, 5]
     assert not load(rows[1:2], "--id-salt", "other", source="2") and clicks() == [5, 6]
+    grown = [*rows, rows[-1].replace(",c,", ",new,")]
+    assert "--imported-before" in load(grown) and clicks() == [5, 6]
+    assert "5 rows rejected" in load(grown, "--imported-before") and clicks() == [5, 7]
 
 
 def test_a_row_beside_a_lost_archive_can_be_mended(start_cluster, tmp_path, monkeypatch, capsys):
@@ -89,3 +97,7 @@ def test_another_sources_rows_can_not_be_appended(load):
     assert not (load(load.rows[:4]) or load(load.rows[4:8], source="2"))
     assert "has grown to overlap" in load(load.rows[:8]) and load.clicks == 8
     assert not load(load.rows[:4] + load.rows[8:10], "--apart-from", f"{load.name}2") and load.clicks == 10
+    ours = load.rows[:4] + load.rows[8:12]
+    assert not load(ours) and load.clicks == 12
+    assert "has grown to overlap" in load(ours + load.rows[4:8]) and load.clicks == 12
+    assert "has grown to overlap" in load(load.rows[4:10], source="2") and load.clicks == 12

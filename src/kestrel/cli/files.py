@@ -51,7 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
     add(
         "--id-salt", metavar="NAME", help="this source has other events than one that it resembles; repeat it each time"
     )
-    add("--imported-before", action="store_true", help="0.4.0 or older imported this file, and it has at most grown")
+    add("--imported-before", action="store_true", help="it was imported by 0.4.0 or before a loss, and has only grown")
     add("--apart-from", action="append", default=[], metavar="SOURCE", help="that source holds other events than this")
 
     add = parser.add_argument_group("the run").add_argument

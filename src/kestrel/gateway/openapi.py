@@ -91,7 +91,7 @@ OPERATIONS = {
         record(recorded=said(FLAG, "False if another import has changed one of them since it was read.")),
         body=record(
             sources=mapping(record(fingerprint=_FINGERPRINT, first=COUNT, last=COUNT, optional={"spans": TEXT})),
-            optional={"imported_before": FLAG, "apart_from": array(TEXT)},
+            optional={"imported_before": FLAG, "apart_from": array(TEXT), "new_times": mapping(array(COUNT))},
         ),
     ),
     "GET /v1/sources/barred": Operation(
@@ -101,7 +101,7 @@ OPERATIONS = {
     ),
     "POST /v1/sources/matches": Operation(
         "Look a file's rows up in the log, for a time of which no sources are recorded",
-        record(logged=TEXT, counts=TEXT),
+        record(logged=TEXT, counts=TEXT, has_made_ids=FLAG),
         body=record(places=array({"type": "array"}), keys=TEXT, optional={"salt": TEXT}),
     ),
     "GET /v1/counts": Operation(

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Reply, Request, Transport
 from kestrel.errors import Conflict, Invalid, NotFound
+from kestrel.levels import trimmed
 from kestrel.limits import MIB
 from kestrel.loading import cleaning
 from kestrel.loading.fingerprints import Comparison, Hashed, hashed
@@ -91,15 +92,18 @@ class Claimant:
     async def claim(self, sources: dict[str, Source], from_line: int) -> None:
         """Raises unless the cluster has recorded them all, each under its name."""
         while True:
-            claimed, room = {}, SPANS_BYTES
+            claimed, new_times, room = {}, {}, SPANS_BYTES
             answers = await self._ask(sources)
             self._answered_at = monotonic()
             for index, (name, source) in enumerate(sources.items()):
                 parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
-                if found := await self._read(name, source, parts, answers[name]):
+                found, times = await self._read(name, source, parts, answers[name])
+                if times and answers[name].partitions:
+                    new_times[name] = times
+                if found:
                     claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
                     room -= len(claimed[name].spans)
-            body = msgspec.json.encode(Claim(claimed, self._imported_before, self._apart_from))
+            body = msgspec.json.encode(trimmed(Claim(claimed, self._imported_before, self._apart_from, new_times)))
             if (await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"]:
                 return
             if any(source.size is None for source in sources.values()):
@@ -124,13 +128,15 @@ class Claimant:
                 tasks.create_task(keep_asking())
         return answers
 
-    async def _read(self, name: str, source: Source, parts: Iterator[Part], answer: Answer) -> wire.Source | None:
+    async def _read(
+        self, name: str, source: Source, parts: Iterator[Part], answer: Answer
+    ) -> tuple[wire.Source | None, tuple[int, int] | None]:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
             comparison = Comparison(answer.source, source.mapping)
             source.was_taken = comparison.was_taken
             self._parts[source] = await self._spool_all(source, parts, answer, comparison)
-            return comparison.finish(source.row_ids)
+            return comparison.finish(source.row_ids), comparison.new_times
         except Conflict as error:
             raise Conflict(
                 f"{source.name} can't be taken as the source {name!r}: {error}. A source may only grow, or have "
@@ -166,7 +172,7 @@ class Claimant:
             await asyncio.gather(*converting, return_exceptions=True)
         if in_doubt:
             doubtful = np.concatenate([self._doubtful(hashes, answer) for hashes, _ in in_doubt.values()])
-            reasons = await self._screen.matched(source, spooled, doubtful, answer.partitions)
+            reasons = await self._screen.matched(source, spooled, doubtful, answer, self._imported_before)
             for at, (hashes, rejects) in in_doubt.items():
                 spooled[at], left = _without(spooled[at], hashes, reasons, source)
                 comparison.add(left, rejects)

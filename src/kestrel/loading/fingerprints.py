@@ -136,6 +136,8 @@ class Comparison:
         """The line of each block's first row, if that was taken."""
         self._spans = np.zeros(0, SPAN)
         self._last_reject: Reject | None = None
+        self.new_times: tuple[int, int] | None = None
+        """The first and last of the rows that no earlier import took."""
 
     def add(self, part: Hashed, rejects: list[Reject]) -> None:
         was_taken = _among(self.was_taken, part.indexes)
@@ -147,6 +149,8 @@ class Comparison:
         self._block_lines[blocks[is_first]] = part.lines[is_first]
         self._taken_among(int(part.indexes.max(initial=-1)) + 1)[part.indexes[is_taken]] = True
         self._spans = _widened(self._spans, part.advertisers[is_taken], part.times[is_taken].astype(np.uint64))
+        if len(times := np.append(part.times[part.is_new], np.array(self.new_times or (), np.int64))):
+            self.new_times = int(times.min()), int(times.max())
         if rejects and (not self._last_reject or rejects[-1].line >= self._last_reject.line):
             self._last_reject = rejects[-1]
 

@@ -69,7 +69,7 @@ class Keeper:
                 check_name(name)
             if claim.apart_from:
                 levels.require(self._node.view.level, "--apart-from")
-            return RecordSources(msgpack.encode(claim))
+            return RecordSources(msgpack.encode(levels.trimmed(claim)))
 
         levels.require(self._node.view.level, "a named source", 5)
         order = await asyncio.to_thread(read_claim)
@@ -112,9 +112,7 @@ class Keeper:
             while True:
                 timeline = (await self._confirmed()).timeline
                 seen, basis = timeline.sources_changed, (dict(timeline.sources), timeline.upgraded, _oldest(timeline))
-                # Until level 6, a source that grew into another could not be declared to differ from it.
-                judged = claim if timeline.level >= 6 else replace(claim, apart_from=[*timeline.sources])
-                if not (values := await asyncio.to_thread(registry.changes_for, judged, *basis)):
+                if not (values := await asyncio.to_thread(registry.changes_for, claim, *basis, timeline.level)):
                     return values is not None
                 if await self._node.leading(PARTITION).propose(Sources(seen, values)):
                     return True

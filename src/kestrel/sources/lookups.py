@@ -57,4 +57,4 @@ def count_matches(
     logged = np.concatenate(found)
     contents = np.sort(logged["content"][np.unique(logged["event"], return_index=True)[1]])
     counts = contents.searchsorted(asked["content"], "right") - contents.searchsorted(asked["content"])
-    return Matches(np.isin(asked["event"], logged["event"]).tobytes(), counts.astype("<u4").tobytes())
+    return Matches(np.isin(asked["event"], logged["event"]).tobytes(), counts.astype("<u4").tobytes(), len(found) > 1)

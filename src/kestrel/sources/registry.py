@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel.errors import Conflict, Invalid
+from kestrel.levels import NEWEST, trimmed
 from kestrel.limits import MIB
 from kestrel.sources.wire import SPAN, TIME_BITS, Claim, Source
 from kestrel.times import format_time
@@ -16,14 +17,19 @@ from kestrel.times import format_time
 STORED_BYTES = 16 * MIB
 """For all sources together, since each checkpoint of their partition holds them."""
 
-encode = msgspec.msgpack.encode
 decode = msgspec.msgpack.Decoder(Source).decode
 
 _Intervals = NDArray[np.uint64]
 """A row for each interval: its first value, its last value, and the index of its source."""
 
 
-def changes_for(claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int) -> dict[str, bytes] | None:
+def encode(source: Source) -> bytes:
+    return msgspec.msgpack.encode(trimmed(source))
+
+
+def changes_for(
+    claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int, level: int = NEWEST
+) -> dict[str, bytes] | None:
     """The values to store, where an empty one deletes. None if another import has changed one of the sources.
 
     `upgraded` is when the cluster began to record sources, and events before `oldest` have expired.
@@ -38,14 +44,22 @@ def changes_for(claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest
             return None
         if old and (new.salt != old.salt or new.first_rows[0] != old.first_rows[0] or new.rows < old.rows):
             raise Invalid(f"the source {name!r} must keep its rows and their ids; use `kestrel import`")
-        changed[name] = source
+        changed[name] = replace(source, grew_into=known[name].grew_into if old else ())
     if added := {name: source for name, source in changed.items() if name not in known}:
         may_be_old = any(source.first < upgraded for source in added.values())
         if not claim.imported_before:
             _check_upgrade(added, upgraded)
         _check_first_rows(added, known, _remedy(may_be_old))
         _check_spans(added, known, claim, _remedy(may_be_old))
-    _check_growth({name: source for name, source in changed.items() if name in known}, known, claim)
+    if level >= 6:  # Before, a source that grew into another could not be declared to differ from it.
+        grown = {name: source for name, source in changed.items() if name in known}
+        _check_growth({name: _during(each, claim.new_times.get(name)) for name, each in grown.items()}, known, claim)
+        for name, source in grown.items():
+            apart = (other for other in claim.apart_from if other in known and other not in claim.sources)
+            met = (
+                each for each in apart if not _may_overlap(name, each, known) and _overlapping([source], [known[each]])
+            )
+            changed[name] = replace(source, grew_into=tuple(sorted({*source.grew_into, *met})))
     values = {name: encode(source) for name, source in changed.items()}
     return values | _room(known | changed, {**stored, **values}, oldest, claim)
 
@@ -85,8 +99,23 @@ def _check_spans(added: dict[str, Source], known: dict[str, Source], claim: Clai
         )
 
 
+def _during(source: Source, times: tuple[int, int] | None) -> Source:
+    if times is None:
+        return source
+    spans = np.frombuffer(source.spans, SPAN).copy()
+    spans["first"], spans["last"] = np.maximum(spans["first"], times[0]), np.minimum(spans["last"], times[1])
+    return replace(source, first=times[0], last=times[1], spans=spans[spans["first"] <= spans["last"]].tobytes())
+
+
+def _may_overlap(name: str, other: str, known: dict[str, Source]) -> bool:
+    """Whether the two surely overlap already, as files of one command do. A widened span proves nothing."""
+    ours, theirs = known[name], known[other]
+    is_by_leave = other in ours.grew_into or name in theirs.grew_into
+    return bool(ours.spans and theirs.spans and not is_by_leave and _overlapping([ours], [theirs]))
+
+
 def _check_growth(grown: dict[str, Source], known: dict[str, Source], claim: Claim) -> None:
-    """Sources were declared to differ if they have different salts, share a command, or already overlap."""
+    """`grown` spans only the new rows. Sources of different salts, or of one command, were declared to differ."""
 
     def check(ours: list[str], theirs: list[str]) -> None:
         if not (theirs and _overlapping([grown[name] for name in ours], [known[name] for name in theirs])):
@@ -97,11 +126,11 @@ def _check_growth(grown: dict[str, Source], known: dict[str, Source], claim: Cla
         elif len(theirs) > 1:
             for half in theirs[::2], theirs[1::2]:
                 check(ours, half)
-        elif not _overlapping([known[ours[0]]], [known[theirs[0]]]):
+        elif not _may_overlap(ours[0], theirs[0], known):
             raise Conflict(
                 f"the source {ours[0]!r} has grown to overlap the source {theirs[0]!r} in time, for an advertiser "
-                "that both have. If that source's rows were appended to it, remove them. If the two hold different "
-                f"events, pass --apart-from {theirs[0]!r} once"
+                "that both may have. If that source's rows were appended to it, remove them. If the two hold different "
+                f"events, pass --apart-from {theirs[0]!r}"
             )
 
     rivals = sorted(known.keys() - claim.sources.keys() - {*claim.apart_from})

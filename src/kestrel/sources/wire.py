@@ -97,6 +97,8 @@ class Matches(Struct, frozen=True):
     """For each key, whether the log has that event."""
     counts: bytes
     """And in 32 bits, under how many ids it has that content."""
+    has_made_ids: bool
+    """Whether it has any such event for these advertisers in these minutes."""
 
 
 class Source(Struct, frozen=True, forbid_unknown_fields=True):
@@ -108,6 +110,8 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True):
     spans: bytes = b""
     """An array of `SPAN`. If it is empty, the span from `first` to `last` stands for every advertiser."""
     format: Literal[1] = 1
+    grew_into: Annotated[tuple[str, ...], levels.NEW] = ()
+    """The sources that it overlaps only by leave of `apart_from`. That covered no later rows. The cluster sets this."""
 
     def __post_init__(self) -> None:
         spans = np.frombuffer(self.spans, SPAN)
@@ -124,6 +128,8 @@ class Claim(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     imported_before: bool = False
     apart_from: Annotated[list[str], levels.NEW] = []
     """Sources that hold other events than these, although these may have grown into their time."""
+    new_times: Annotated[dict[str, tuple[Time, Time]], levels.NEW] = {}
+    """By source, the first and last time of the rows that this claim takes. Without them, those may have any."""
 
 
 def check_name(name: str) -> str:
