@@ -6,7 +6,10 @@
 - **Fix:** it asks each new row's partition for its floor and its lost minutes, and rejects such rows before the source is
   recorded. Freeing a row after the cluster's answer would be unsafe, since a rival import may have had it accepted.
 - **Cost:** one request for each partition. Nothing is sent while one of those has no leader.
-- **Still open:** a row stays taken if it expires, or its archive is given up, between the question and the sending. So do the
-  rows that 0.5.0 took.
-- **Test:** `tests/loading/test_unrecorded_rows.py`.
-  `tests/known_bugs/test_568_rejected_row_stays_taken.py` shows the archive that is given up.
+- **What that left:** a row stayed taken if it expired, or its archive was given up, between the question and the sending.
+- **Second fix:** the import gives such rows back after sending, if it knows that nobody saved them. The source notes which import made its
+  version, and forgets that when any other claims it, also one of 0.5.0. A batch with a lost answer frees nothing, since an earlier copy may count.
+  The hashes of new rows wait in the temporary file, at about 16 bytes each, and the first repeat of an import costs one more record.
+- **What can't be freed:** after a rival, a lost answer or a kill, and for rows that 0.5.0 took, nothing shows whether the row was saved: its raw
+  records are gone, while its count may still be billed. Such a row is rightly taken, and changing it is refused.
+- **Test:** `tests/loading/test_unrecorded_rows.py`, and `tests/loading/test_source_histories.py` with rivals and lost answers.

@@ -26,7 +26,7 @@ rows' hashes in 16 blocks. Sums can be merged as a file grows, and can leave out
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where the record lives | Partition 0's timeline. Takeovers, backups and `--recover-metadata` then need no code of their own. | etcd's watched keys are mirrored by every node, and its other keys are lost with it. A partition chosen by name can't compare a new source with all others in one step. |
-| Rows that the cluster would reject | The loader learns the admitted times and types, and rejects such rows itself. | Marking them after the cluster's answer. A rival import may have had the same row accepted a moment later, and mending it would then count it twice. |
+| Rows that the cluster would reject | The loader learns the admitted times and types, and rejects such rows itself. | Marking them after the cluster's answer. A rival import may have had the same row accepted a moment later, and mending it would then count it twice. [Bug 568](bug-568-row-rejected-by-its-partition.md) added this for an import without a rival. |
 | A file that changes between record and send | It is read once, and its events wait in a compressed temporary file. | Reading it twice converts everything twice, and can stop half way. |
 | Other flags than the first time | Allowed if the taken rows' events stay the same, apart from the salt, `--set`, `--tz` and `--shift` | Refusing all. `--value` and `--clean` are how rejected rows are usually mended. |
 | What is always compared | Id, type, advertiser, campaign and time, and the Parquet columns that ids don't cover | Whole events. A fix like [364](bug-364-cloudfront-agent-encoded-twice.md), or a new Arrow that spells floats otherwise, would refuse every known source. They are compared only if flags differ. Ids alone would miss a header whose names were swapped. |

@@ -3,6 +3,7 @@
 The real loader talks to the real registry. Only the network and the counting are modelled.
 """
 
+import asyncio
 import json
 import random
 from collections import Counter
@@ -15,10 +16,11 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from kestrel.client.haste import Haste
 from kestrel.client.transport import Reply
-from kestrel.errors import Conflict, Invalid, KestrelError
+from kestrel.errors import Conflict, Invalid, KestrelError, Unconfirmed
 from kestrel.loading import claiming, loader, parquet
 from kestrel.loading.claiming import Spool
 from kestrel.loading.duplicates import Duplicates
@@ -26,7 +28,7 @@ from kestrel.loading.mapping import Mapping
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.source import Layout, Source
 from kestrel.sources import registry
-from kestrel.sources.wire import Answer, Claim
+from kestrel.sources.wire import Answer, Barred, Claim
 
 NOON, HOUR = 1_799_064_000_000, 3_600_000
 
@@ -163,6 +165,65 @@ class World:
                 assert rejects.count == len(rows) - len(self.sendable(rows))
         assert Counter(row.user for row in self.counted.values()) <= self.written, "a row counts twice"
         assert Counter(self.counted.values()) <= Counter(self.taken.values())
+
+
+class Fickle(World):
+    """Its partition rejects any event now and then, as if it had just expired. Answers to events get lost too."""
+
+    def answer(self, request, rows):
+        if request.path == "/v1/sources/barred":
+            return Barred(0, [])
+        if request.method == "GET":
+            return replace(super().answer(request, rows), partitions=1)
+        if request.path == "/v1/sources":
+            claim = msgspec.json.decode(request.body, type=Claim)
+            values = registry.changes_for(claim, self.stored, 0, 0)
+            self.stored |= values or {}
+            self.outcomes["freed" if values is not None else "not freed"] += claim.frees
+            return {"recorded": values is not None}
+        events, rejected = [json.loads(line) for line in request.body.splitlines()], []
+        for index, each in enumerate(events):
+            if self.draw.random() < 0.3:
+                rejected.append({"index": index, "reason": "expired"})
+            else:
+                self.counted[each.pop("id")] = each["user"]
+        if self.draw.random() < 0.2:
+            self.is_disturbed = True
+            raise Unconfirmed("the answer was lost")
+        saved = len(events) - len(rejected)
+        return {"saved": saved, "pending": [], "refused": [], "unconfirmed": [], "rejected": rejected, "receipt": None}
+
+    async def run(self, rows, depth=0):
+        async def call(request, *_):
+            if not depth and self.draw.random() < 0.1:
+                self.is_disturbed = True
+                await self.run(rows, 1)
+            return Reply("gateway", 200, msgspec.json.encode(self.answer(request, rows)), 0)
+
+        write(path := self.folder / f"{depth}{self.suffix}", rows)
+        transport = SimpleNamespace(call=call, exchange=call, haste=Haste(), pause=lambda *_: asyncio.sleep(0, True))
+        with closing(Rejects(self.folder / "rejects")) as rejects, TemporaryFile() as file:
+            source = Source(str(path), Layout(), Mapping(make_ids=True))
+            run = loader.Loader(SimpleNamespace(transport=transport), rejects, Duplicates(), 1, 1)
+            await run.claim({"log": source}, 1, Spool(file), imported_before=False)
+            await run.load([source], 1, wait=False)
+
+
+async def test_a_row_that_its_partition_rejects_can_be_mended_unless_it_may_have_been_saved(tmp_path):
+    outcomes = Counter()
+    for seed in range(60):
+        world = Fickle(seed, tmp_path)
+        world.is_disturbed, rows = False, [world.row(f"u{number}") for number in range(world.draw.choice([1, 5, 40]))]
+        for _ in range(3):
+            try:
+                await world.run(rows)
+            except Conflict:
+                assert world.is_disturbed, seed
+            counted = {*world.counted.values()}
+            assert len(counted) == len(world.counted), f"seed {seed}: a row counts twice"
+            rows = [row if row.user in counted else row._replace(time=row.time - 1) for row in rows]
+        outcomes += world.outcomes
+    assert outcomes["freed"] >= 10 and outcomes["not freed"] >= 3
 
 
 @pytest.mark.parametrize("first_seed", [0, 100])

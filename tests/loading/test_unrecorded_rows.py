@@ -1,10 +1,14 @@
 """Rows that a source's record alone can't judge: it is missing, or only their partition would reject them."""
 
+import asyncio
 import json
 import subprocess
 import sys
 
+import pytest
+
 from kestrel.loading import screening
+from kestrel.loading.loader import Loader
 from kestrel.names import partition_of
 from tests.cluster import event, wait_until
 from tests.loading.test_previous_loaders import earlier  # noqa: F401
@@ -76,8 +80,16 @@ def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cl
     assert "5 rows rejected" in load(grown, "--imported-before") and clicks() == [5, 7]
 
 
-def test_a_row_beside_a_lost_archive_can_be_mended(start_cluster, tmp_path, monkeypatch, capsys):
-    cluster = start_cluster(*FLAGS)
+@pytest.mark.parametrize("is_during_import", [False, True])
+def test_a_row_beside_a_lost_archive_can_be_mended(start_cluster, tmp_path, monkeypatch, capsys, is_during_import):
+    def accept_loss():
+        assert cluster.cli("cluster", "accept-loss", name).returncode == 0
+
+    async def send_after_the_loss(*arguments):
+        await asyncio.to_thread(accept_loss)
+        await send(*arguments)
+
+    cluster, send = start_cluster(*FLAGS), Loader.load
     cluster.wait_healthy()
     load = Importer(cluster, tmp_path, monkeypatch, capsys)
     save(cluster, [event("old", time=(gone := load.minute - 50 * DAY_MS))])
@@ -86,10 +98,12 @@ def test_a_row_beside_a_lost_archive_can_be_mended(start_cluster, tmp_path, monk
     delete_everywhere(cluster, name)
     cluster.send([event("old", time=gone)])
     wait_until(lambda: f"no copy of {name}" in json.dumps(cluster.status()), "the loss")
-    assert cluster.cli("cluster", "accept-loss", name).returncode == 0
 
     wrong, right = (f"click,{load.name},c,{time},n\n" for time in (gone, load.minute - 1))
-    assert "archive was lost" in load([right, wrong]) and load.clicks == 1
+    with monkeypatch.context() as patch:
+        patch.setattr(Loader, "load", send_after_the_loss) if is_during_import else accept_loss()
+        error = load([right, wrong])
+    assert ("1 row rejected" if is_during_import else "archive was lost") in error and load.clicks == 1
     assert not load([right, right]) and load.clicks == 2
 
 

@@ -11,7 +11,7 @@ import msgspec
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import TooLarge, Undelivered, may_pass
 from kestrel.client.transport import Request, Transport
-from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
 
 Event = Mapping[str, Any] | bytes
 """Bytes are an event's JSON, as `Undelivered` and `Rejection` hold it."""
@@ -99,6 +99,8 @@ class Parcel:
         """Whether a gateway has named the outcome of each event."""
         self.is_cut_short = False
         """Whether the last answer came at a deadline of its own asking. That is no refusal."""
+        self.in_doubt = False
+        """Whether an attempt may have written events without saying so. A later one may have rejected those."""
 
     @classmethod
     def of(cls, events: Sequence[bytes]) -> "Parcel":
@@ -135,15 +137,19 @@ class Parcel:
             await self._post_halves(transport, str(error), patient)
         except (Unavailable, Overloaded) as error:
             self.obstacle = error
+            self.in_doubt |= not isinstance(error, Unreachable | Overloaded)
         except (KestrelError, OSError) as error:
             if not (patient and may_pass(error)):
                 raise
-            self.obstacle = Unavailable(str(error))
+            self.obstacle, self.in_doubt = Unavailable(str(error)), True
 
     async def _post(self, transport: Transport, wait: str | None) -> None:
         request = Request("POST", "/v1/events", {"wait": wait}, self.body, "application/x-ndjson")
         began = time.monotonic()
-        reply = await transport.exchange(request)
+        try:
+            reply = await transport.exchange(request)
+        finally:
+            self.in_doubt |= request.in_doubt
         self.retry_after = reply.retry_after
         try:
             outcomes = msgspec.json.decode(reply.body, type=_Outcomes)
@@ -156,6 +162,7 @@ class Parcel:
         if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
             raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
         self.answered, self.is_cut_short = True, bool(wait and outcomes.unconfirmed)
+        self.in_doubt |= bool(outcomes.unconfirmed)
         if (outcomes.saved or outcomes.pending) and not (self.is_cut_short or request.in_doubt):
             transport.haste.note(time.monotonic() - began, is_complete=not again)
         events = self.unsent() if again or outcomes.rejected else []
@@ -182,6 +189,7 @@ class Parcel:
             half = Parcel.of(events[part])
             half.indexes, half.delivery, half.receipted = self.indexes[part], self.delivery, self.receipted
             await half.attempt(transport, patient)
+            self.in_doubt |= half.in_doubt
             if half.obstacle is not None:
                 self.obstacle, self.retry_after = half.obstacle, half.retry_after
                 halves.append(half)

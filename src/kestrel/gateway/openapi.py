@@ -91,7 +91,13 @@ OPERATIONS = {
         record(recorded=said(FLAG, "False if another import has changed one of them since it was read.")),
         body=record(
             sources=mapping(record(fingerprint=_FINGERPRINT, first=COUNT, last=COUNT, optional={"spans": TEXT})),
-            optional={"imported_before": FLAG, "apart_from": array(TEXT), "new_times": mapping(array(COUNT))},
+            optional={
+                "imported_before": FLAG,
+                "apart_from": array(TEXT),
+                "new_times": mapping(array(COUNT)),
+                "run": TEXT,
+                "frees": FLAG,
+            },
         ),
     ),
     "GET /v1/sources/barred": Operation(

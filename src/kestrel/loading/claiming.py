@@ -8,14 +8,14 @@ import asyncio
 import os
 import pickle
 import threading
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from tempfile import gettempdir
 from time import monotonic
-from typing import IO
+from typing import IO, Any
 
 import msgspec
 import numpy as np
@@ -28,13 +28,13 @@ from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.levels import trimmed
 from kestrel.limits import MIB
 from kestrel.loading import cleaning
-from kestrel.loading.fingerprints import Comparison, Hashed, hashed
+from kestrel.loading.fingerprints import Comparison, Hashed, hashed, without_rows
 from kestrel.loading.rowids import numbers_in
 from kestrel.loading.rows import Events, Integers, Reject
 from kestrel.loading.screening import Reasons, Screen
 from kestrel.loading.source import Part, Source, read_next, usable_parts
 from kestrel.sources import wire
-from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, check_name
+from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, Fingerprint, check_name
 
 PARTS_AT_ONCE = 4
 QUESTIONS_AT_ONCE = 16
@@ -62,7 +62,12 @@ class Spool:
         self._file, self._writing = file, threading.Lock()
 
     def add(self, last_line: int, events: Events) -> Part:
-        raw = pickle.dumps((events.lines, events.json, events.rejects))
+        read = self.keep(events.lines, events.json, events.rejects)
+        return Part(last_line, lambda: Events(*read()))
+
+    def keep(self, *values: object) -> Callable[[], Any]:
+        """Returns what reads them back."""
+        raw = pickle.dumps(values)
         packed = pa.compress(raw, "zstd")
         with self._writing:
             offset = self._file.tell()
@@ -73,10 +78,10 @@ class Spool:
                 with suppress(OSError):  # Closing it later would try to write the rest again.
                     self._file.close()
                 raise Invalid(f"can't keep the events in {gettempdir()}: {error.strerror}; set TMPDIR") from error
-        return Part(last_line, partial(self._read, offset, len(packed), len(raw)))
+        return partial(self._read, offset, len(packed), len(raw))
 
-    def _read(self, offset: int, size: int, raw_size: int) -> Events:
-        return Events(*pickle.loads(pa.decompress(os.pread(self._file.fileno(), size, offset), raw_size, "zstd")))
+    def _read(self, offset: int, size: int, raw_size: int) -> Any:
+        return pickle.loads(pa.decompress(os.pread(self._file.fileno(), size, offset), raw_size, "zstd"))
 
 
 class Claimant:
@@ -88,9 +93,14 @@ class Claimant:
         self._apart_from, self._screen = [*apart_from], Screen(self._call)
         self._parts: dict[Source, list[Part]] = {}
         self._answered_at = 0.0
+        self._recorded = Claim({})
+        self._new_rows: dict[Source, list[Callable[[], Any]]] = {}
+        """Each reads the arguments of `without_rows` for one part."""
+        self._rejected = defaultdict[Source, list[Integers]](list)
 
     async def claim(self, sources: dict[str, Source], from_line: int) -> None:
         """Raises unless the cluster has recorded them all, each under its name."""
+        run = os.urandom(8)
         while True:
             claimed, new_times, room = {}, {}, SPANS_BYTES
             answers = await self._ask(sources)
@@ -103,11 +113,41 @@ class Claimant:
                 if found:
                     claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
                     room -= len(claimed[name].spans)
-            body = msgspec.json.encode(trimmed(Claim(claimed, self._imported_before, self._apart_from, new_times)))
-            if (await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"]:
+            stated_run = run if all(each.partitions for each in answers.values()) else b""
+            if await self._record(
+                claim := Claim(claimed, self._imported_before, self._apart_from, new_times, stated_run)
+            ):
+                self._recorded = claim
                 return
             if any(source.size is None for source in sources.values()):
                 raise Conflict("another import has just changed this source, and a pipe can't be read again")
+
+    def note_rejected(self, source: Source, ids: pa.Array) -> None:
+        """Of events that the cluster has rejected, and that no request of this import can have saved."""
+        self._rejected[source].append(numbers_in(ids) - 1)
+
+    async def free_rejected(self, sources: dict[str, Source]) -> None:
+        """Lets those rows be mended, unless a rival import may have saved them."""
+        for name, source in sources.items():
+            if self._recorded.run and source in self._rejected:
+                old = self._recorded.sources[name]
+                if new := await asyncio.to_thread(self._without_rejected, source, old.fingerprint):
+                    await self._record(Claim({name: replace(old, fingerprint=new)}, run=self._recorded.run, frees=True))
+
+    def _without_rejected(self, source: Source, known: Fingerprint) -> Fingerprint | None:
+        def times_in(ordered: Integers, indexes: Integers) -> Integers:
+            return ordered.searchsorted(indexes, "right") - ordered.searchsorted(indexes)
+
+        rejected, freed = np.sort(np.concatenate(self._rejected[source])), []
+        for indexes, rows, events in (read() for read in self._new_rows[source]):
+            is_free = times_in(rejected, indexes) == times_in(np.sort(indexes), indexes)  # A row may have two events.
+            freed.append((indexes[is_free], rows[is_free], events[is_free]))
+        indexes, rows, events = map(np.concatenate, zip(*freed, strict=True))
+        return without_rows(known, indexes, rows, events) if len(indexes) else None
+
+    async def _record(self, claim: Claim) -> bool:
+        body = msgspec.json.encode(trimmed(claim))
+        return bool((await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"])
 
     def parts(self, source: Source, from_line: int) -> Iterator[Part]:
         """Those that were recorded, and that reach `from_line`."""
@@ -149,8 +189,11 @@ class Claimant:
         def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
             now = answer.after(round(1000 * (monotonic() - self._answered_at)))  # A pipe may take hours.
             events, hashes = hashed(part, now, source.mapping, comparison.was_taken)
+            new = (each[hashes.is_new] for each in (hashes.indexes, hashes.rows, hashes.events))
+            self._new_rows[source].append(self._spool.keep(*new))
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
+        self._new_rows[source] = []
         spooled: list[Part] = []
         in_doubt: dict[int, tuple[Hashed, list[Reject]]] = {}
         converting: deque[asyncio.Future[tuple[Part, Hashed, list[Reject]]]] = deque()

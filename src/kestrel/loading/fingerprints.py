@@ -1,7 +1,7 @@
 """Compares a file with what the cluster remembers of its source, and makes the source's next fingerprint.
 
 A row is *taken* once an import has recorded that it will send it. A taken row may never change. Every other row has
-never been sent, so it may be mended. The hashes here are stored, so they must be the same in every release.
+never been saved, so it may be mended. The hashes here are stored, so they must be the same in every release.
 """
 
 import zlib
@@ -162,13 +162,11 @@ class Comparison:
             self._compare_headers(known, ids)
         if not taken.any():
             return None
-        if len(rejected := zlib.compress(np.packbits(~taken).tobytes())) > REJECTED_BYTES:
-            raise Invalid(f"{np.count_nonzero(~taken):,} rejected rows are too many for one source; see --dry-run")
         self._new.cover(ids.rows)
         first_rows = tuple(dict.fromkeys([ids.seed, ids.first_row]))
         digests = self._new.blocks.tobytes(), self._new.events.tobytes()
         flags = self._flags | {_HEADER: _digest_of(ids.headers)}
-        fingerprint = Fingerprint(1, first_rows, self._salt, flags, ids.rows, rejected, *digests)
+        fingerprint = Fingerprint(1, first_rows, self._salt, flags, ids.rows, _rejected(taken), *digests)
         if known:
             is_same = np.array_equal(taken, self.was_taken)
             fingerprint = known if is_same else replace(fingerprint, version=known.version + 1)
@@ -204,6 +202,21 @@ class Comparison:
         first, last = block * size + 1, min((block + 1) * size, len(self.was_taken))
         place = f"row {first:,}" + (f" (line {line:,})" if line else "")
         return place if first == last else f"{place} or another up to row {last:,}"
+
+
+def without_rows(known: Fingerprint, indexes: Integers, rows: Hashes, events: Hashes) -> Fingerprint:
+    """The next version, in which some rows are no longer taken. The arguments are as in `Hashed`."""
+    taken, blocks = _taken_by(known), np.frombuffer(known.blocks, "<u8").copy()
+    taken[indexes] = False
+    np.subtract.at(blocks, indexes // _Digest(known.rows).block_rows, rows)
+    whole = (np.frombuffer(known.events, "<u8") - events.sum()).tobytes()
+    return replace(known, version=known.version + 1, rejected=_rejected(taken), blocks=blocks.tobytes(), events=whole)
+
+
+def _rejected(taken: Mask) -> bytes:
+    if len(rejected := zlib.compress(np.packbits(~taken).tobytes())) > REJECTED_BYTES:
+        raise Invalid(f"{np.count_nonzero(~taken):,} rejected rows are too many for one source; see --dry-run")
+    return rejected
 
 
 def _digest_of(value: object) -> bytes:

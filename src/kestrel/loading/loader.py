@@ -6,6 +6,8 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
+import numpy as np
+
 from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
@@ -38,6 +40,7 @@ class Loader:
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
         self._claimant: Claimant | None = None
+        self._named: dict[str, Source] = {}
         self.rejects = rejects
         self.claiming = False
         self.sending = True
@@ -88,7 +91,7 @@ class Loader:
             await claimant.claim(sources, from_line)
         except (Conflict, Invalid) as error:
             raise type(error)(f"{error}. Nothing was sent") from error
-        self._claimant, self.claiming = claimant, False
+        self._claimant, self._named, self.claiming = claimant, sources, False
         for source in sources.values():
             source.bytes_read = 0
 
@@ -98,6 +101,8 @@ class Loader:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
             self.sending = False
+            if self._claimant:
+                await self._claimant.free_rejected(self._named)
             if not wait:
                 following.cancel()
 
@@ -138,8 +143,14 @@ class Loader:
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
-            delivery = await Parcel(bytes(batch.ndjson), len(lines)).deliver(self._client.transport, self._patience)
-            self._duplicates.add(source.name, lines, decoded, [each.index or 0 for each in delivery.rejected])
+            parcel = Parcel(bytes(batch.ndjson), len(lines))
+            delivery = await parcel.deliver(self._client.transport, self._patience)
+            self._duplicates.add(
+                source.name, lines, decoded, rejected := [each.index or 0 for each in delivery.rejected]
+            )
+            if self._claimant and rejected and not parcel.in_doubt:
+                columns, valid, _ = decoded
+                self._claimant.note_rejected(source, columns.text("id").to_arrow().filter(np.isin(valid, rejected)))
             self._saved += delivery.saved
             self._receipts.add(delivery.receipts)
             for each in delivery.rejected:

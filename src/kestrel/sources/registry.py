@@ -35,23 +35,28 @@ def changes_for(
     `upgraded` is when the cluster began to record sources, and events before `oldest` have expired.
     """
     known = {name: decode(value) for name, value in stored.items()}
-    changed = {}
+    changed, shared = {}, {}
     for name, source in claim.sources.items():
         old, new = known[name].fingerprint if name in known else None, source.fingerprint
+        is_sole = bool(old and claim.run and known[name].sole_run == claim.run)
         if new == old:
+            if known[name].sole_run and not is_sole:
+                shared[name] = replace(known[name], sole_run=b"")
             continue
-        if new.version != (old.version if old else 0) + 1:
+        if new.version != (old.version if old else 0) + 1 or (claim.frees and not is_sole):
             return None
         if old and (new.salt != old.salt or new.first_rows[0] != old.first_rows[0] or new.rows < old.rows):
             raise Invalid(f"the source {name!r} must keep its rows and their ids; use `kestrel import`")
-        changed[name] = replace(source, grew_into=known[name].grew_into if old else ())
+        run = claim.run if level >= 6 else b""
+        changed[name] = replace(source, grew_into=known[name].grew_into if old else (), sole_run=run)
     if added := {name: source for name, source in changed.items() if name not in known}:
         may_be_old = any(source.first < upgraded for source in added.values())
         if not claim.imported_before:
             _check_upgrade(added, upgraded)
         _check_first_rows(added, known, _remedy(may_be_old))
         _check_spans(added, known, claim, _remedy(may_be_old))
-    if level >= 6:  # Before, a source that grew into another could not be declared to differ from it.
+    # Below level 6, a source that grew into another could not be declared to differ from it.
+    if level >= 6 and not claim.frees:
         grown = {name: source for name, source in changed.items() if name in known}
         _check_growth({name: _during(each, claim.new_times.get(name)) for name, each in grown.items()}, known, claim)
         for name, source in grown.items():
@@ -60,6 +65,7 @@ def changes_for(
                 each for each in apart if not _may_overlap(name, each, known) and _overlapping([source], [known[each]])
             )
             changed[name] = replace(source, grew_into=tuple(sorted({*source.grew_into, *met})))
+    changed |= shared
     values = {name: encode(source) for name, source in changed.items()}
     return values | _room(known | changed, {**stored, **values}, oldest, claim)
 

@@ -35,7 +35,7 @@ Count = Annotated[int, Meta(ge=1, lt=2**40)]
 
 
 class Fingerprint(Struct, frozen=True, forbid_unknown_fields=True):
-    """Of the rows that an import may have sent. They can never change. No other row has been sent."""
+    """Of the rows that an import may have sent. They can never change. No other row has been saved."""
 
     version: Count
     """It rises by one with each change."""
@@ -112,6 +112,8 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True):
     format: Literal[1] = 1
     grew_into: Annotated[tuple[str, ...], levels.NEW] = ()
     """The sources that it overlaps only by leave of `apart_from`. That covered no later rows. The cluster sets this."""
+    sole_run: Annotated[Digest, levels.NEW] = b""
+    """And this: the import that made this version, until another claims it too and so may send its new rows."""
 
     def __post_init__(self) -> None:
         spans = np.frombuffer(self.spans, SPAN)
@@ -130,6 +132,10 @@ class Claim(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     """Sources that hold other events than these, although these may have grown into their time."""
     new_times: Annotated[dict[str, tuple[Time, Time]], levels.NEW] = {}
     """By source, the first and last time of the rows that this claim takes. Without them, those may have any."""
+    run: Annotated[Digest, levels.NEW] = b""
+    """Random, for each import."""
+    frees: Annotated[bool, levels.NEW] = False
+    """It gives back new rows that the cluster has rejected. Only the `sole_run` knows that they were never saved."""
 
 
 def check_name(name: str) -> str:
