@@ -10,7 +10,7 @@ Found by a model that wrote none of the code.
 **Fix.** They compare a type's prices in effect. A price that an edit names at its inherited value is stored as confirmed, so it still ends an earlier
 edit.
 
-**Cost.** No format changes. An entry that `PUT` or 0.5.0 stored at exactly the inherited price no longer ends an earlier edit. The edit's note names
-that date.
+**Cost.** No format changes. An entry that `PUT` or 0.5.0 stored at exactly the inherited price no longer ended an earlier edit. That was a wrong bill,
+and [bug 760](bug-760-copied-prices-were-guessed.md) undid it.
 
 **Test.** `tests/billing/test_type_prices.py`, which also compares seeded edits with a naive model of the prices in effect.

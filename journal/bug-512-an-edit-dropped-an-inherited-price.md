@@ -22,3 +22,5 @@ The property test made only one edit, so it could not see this. `test_copies_of_
 **So did that correction,** as the next model found: 180.00 for 480.00. A price that was named beside another change, or in a whole set, passed for a copy, and an earlier edit overwrote it.
 Every named price that equals the default is now confirmed. A date's first revision never counts as a copy, nor does a price that an edit changed there. That also covers what 0.5.0 stored without confirmations.
 If one request both gives a campaign its entry and changes the default at a later date, that copy does end a later edit, and the edit's note says so.
+
+**That one did too.** [Bug 760](bug-760-copied-prices-were-guessed.md) replaced both corrections with a list of the copies.

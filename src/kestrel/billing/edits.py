@@ -49,6 +49,14 @@ class RatesEdits(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     dry_run: bool = False
 
 
+class _Terms(Rates, frozen=True):
+    copies: frozenset[Field] = frozenset()
+    """The campaigns' prices that nobody named: a new entry for a type took them from the default one."""
+
+    def rates(self) -> Rates:
+        return Rates(self.currency, self.tz, self.cpm, self.cpc, self.campaigns, self.prices)
+
+
 class Editor:
     """`notes` says how far the edits reach, once `revisions` has ended."""
 
@@ -57,8 +65,10 @@ class Editor:
         self._tariff, self._tz = tariff, tz
         self._read_table: Callable[[str], dict[str, CampaignRates]]
         self._read_table = lru_cache(4)(tariff.read_table) if tariff else lambda _: {}
+        self._read_copies: Callable[[str], frozenset[Field]]
+        self._read_copies = lru_cache(4)(tariff.read_copies) if tariff else lambda _: frozenset()
         self._written = _with_predecessors(tariff.revisions if tariff else ())
-        self._whole: Rates | None = None
+        self._whole: _Terms | None = None
         self._held: dict[Field, str] = {}
         self._currency = ""
         """Of `_held`."""
@@ -79,21 +89,18 @@ class Editor:
             if minute in edits:
                 unedited, rates, self._since = rates, self._apply(edits[minute], rates, minute), minute
                 names = _names_of(edits[minute])
-                if rates and not (changes := _differences(unedited or Rates(rates.currency), rates)):
+                if rates and not (changes := _differences(unedited or _Terms(rates.currency), rates)):
                     confirms = self._confirmed(edits[minute], minute, names)
                 elif rates and rates == before:  # It ends an earlier edit of this request, at the stored prices.
                     confirms = [*changes - self._changed_at(minute)]
-                elif rates and not edits[minute].replaces:
-                    # A new entry doesn't show which of its prices were named, and which only kept.
-                    had = _prices(unedited).keys() if unedited else set()
-                    confirms = [each for each in _prices(edits[minute]) if each not in changes and each not in had]
-                    confirms = [each for each in confirms if each[1] not in PRICES]
-                if rates and changes:  # These would pass for copies.
-                    confirms += sorted(_as_the_default(rates, _prices(edits[minute]).keys() - {*confirms}))
+                elif unedited and not edits[minute].replaces:
+                    # A type's price may be named at the value that was copied, or that was left out as 0.
+                    had = _prices(unedited).keys() - unedited.copies
+                    confirms = [each for each in _prices(edits[minute]) if each not in had and each[1] not in PRICES]
             elif rates != before:
                 carried.append(format_minute(minute))
             if rates and (confirms or rates != before):
-                yield Change(minute, rates, confirms, names)
+                yield Change(minute, rates.rates(), confirms, names, rates.copies)
         if carried:
             more = f" and {len(carried) - _NAMED:,} more dates" if len(carried) > _NAMED else ""
             dates = ", ".join(carried[:_NAMED]) + more
@@ -110,7 +117,7 @@ class Editor:
         is_repeat = (names in earlier or not earlier) and changed & named.keys()
         return [] if is_repeat or _CURRENCY in changed else [each for each in named if each not in changed]
 
-    def _pass(self, minute: int, stored: Rates, until_now: Rates, is_edited: bool) -> Rates:
+    def _pass(self, minute: int, stored: _Terms, until_now: _Terms, is_edited: bool) -> _Terms:
         """What applies from a stored change on."""
         if not (self._whole or self._held):
             return stored
@@ -132,13 +139,13 @@ class Editor:
             return {}
         return {each: text for each, text in self._held.items() if each not in changed}
 
-    def _apply(self, edit: RatesEdit, before: Rates | None, minute: int) -> Rates | None:
+    def _apply(self, edit: RatesEdit, before: _Terms | None, minute: int) -> _Terms | None:
         """Minutes without rates get only the prices that are named."""
         named = _prices(edit)
         known = before.currency if before else self._tariff and self._tariff.at(minute).rates.currency
         if not (currency := edit.currency or (not edit.replaces and known)):
             raise Invalid("the rates need a currency, such as --currency USD")
-        free = Rates(currency, self._tz)
+        free = _Terms(currency, self._tz)
         if before and before.currency != currency:
             _require_every_price(edit, before, currency)
         if edit.replaces:
@@ -157,27 +164,22 @@ class Editor:
         if self._tariff is None or start not in self._written:
             return set()
         changed: set[Field] = set()
-        replaced: Rates | None = None
         for before, after in [*self._written[start], (self._tariff.at(start - 1), self._tariff.at(start))]:
             if after.number == 1:
                 changed |= _DEFAULTS
             own = self._rates(after)
             changed.update(after.confirms)
-            earlier = self._rates(before) if before and before.has_prices else Rates(own.currency)
-            differences = _differences(earlier, own)
-            if replaced:  # An edit that is carried through a stored change copies the default there.
-                copies = _as_the_default(earlier, differences) & _as_the_default(own, differences)
-                differences -= copies - (_differences(replaced, own) if copies and after.names else set())
-            changed, replaced = changed | differences, own
+            changed |= _differences(self._rates(before) if before and before.has_prices else _Terms(own.currency), own)
         return changed
 
-    def _stored(self, minute: int) -> Rates | None:
+    def _stored(self, minute: int) -> _Terms | None:
         revision = self._tariff and self._tariff.at(minute)
         return self._rates(revision) if revision and revision.has_prices else None
 
-    def _rates(self, revision: Revision) -> Rates:
-        campaigns = self._read_table(revision.table) if revision.table else revision.rates.campaigns
-        return replace(revision.rates, tz=self._tz, campaigns=campaigns)
+    def _rates(self, revision: Revision) -> _Terms:
+        rates, copies = revision.rates, self._read_copies(revision.copies) if revision.copies else frozenset()
+        campaigns = self._read_table(revision.table) if revision.table else rates.campaigns
+        return _Terms(rates.currency, self._tz, rates.cpm, rates.cpc, campaigns, rates.prices, copies)
 
 
 def _with_predecessors(revisions: Sequence[Revision]) -> dict[int, list[tuple[Revision | None, Revision]]]:
@@ -218,49 +220,48 @@ def _names_of(edit: RatesEdit) -> bytes:
     return hashlib.blake2b(b"".join(sorted(map(json.encode, _prices(edit)))), digest_size=8).digest()
 
 
-def _with(rates: Rates, prices: Mapping[Field, str]) -> Rates:
+def _with(rates: _Terms, prices: Mapping[Field, str]) -> _Terms:
     """A campaign's entry for a type replaces the default one, so a new entry begins as a copy of that."""
-    campaigns, default = dict(rates.campaigns), CampaignRates(prices=rates.prices or {})
+    campaigns, default, copies = dict(rates.campaigns), CampaignRates(prices=rates.prices or {}), set(rates.copies)
     for (campaign, name), text in sorted(prices.items(), key=lambda price: price[0][0] is not None):
         if campaign is None:
             default = default.with_price(name, text)
         else:
             own, kind = campaigns.get(campaign, CampaignRates()), name.rpartition(".")[0]
-            if kind in default.prices:
-                own = replace(own, prices={kind: default.prices[kind]} | own.prices)
+            if kind and kind not in own.prices:
+                own = replace(own, prices=own.prices | {kind: default.prices.get(kind, TypePrice())})
+                copies.update((campaign, f"{kind}.{each}") for each in TYPE_PRICES)
             campaigns[campaign] = own.with_price(name, text)
     cpm, cpc = default.cpm or rates.cpm, default.cpc or rates.cpc
-    return replace(rates, cpm=cpm, cpc=cpc, campaigns=campaigns, prices=default.prices or UNSET)
+    kept = frozenset(copies.difference(prices))
+    return replace(rates, cpm=cpm, cpc=cpc, campaigns=campaigns, prices=default.prices or UNSET, copies=kept)
 
 
-def _type_prices(rates: Rates, entries: set[tuple[str | None, str]]) -> dict[Field, str]:
-    """Those in effect for each owner and type, whether they are given, inherited or left out."""
-    prices: dict[Field, str] = {}
-    for owner, kind in entries:
-        own = rates.campaigns.get(owner or "", CampaignRates())
-        price = ((rates.prices or {}) | own.prices).get(kind, TypePrice())
-        prices |= {(owner, f"{kind}.{name}"): getattr(price, name) or "0" for name in TYPE_PRICES}
-    return prices
+def _type_differences(one: _Terms, other: _Terms, owner: str | None, kind: str) -> Iterator[Field]:
+    """By the prices in effect. What a campaign only inherits on both sides, or has as a copy, is not its own price."""
+    sides = one, other
+    defaults = [(each.prices or {}).get(kind, TypePrice()) for each in sides]
+    entries = [each.campaigns.get(owner or "", CampaignRates()).prices.get(kind) for each in sides]
+    for name in TYPE_PRICES:
+        price = owner, f"{kind}.{name}"
+        own = [entry for entry, each in zip(entries, sides, strict=True) if entry and price not in each.copies]
+        texts = (getattr(entry or default, name) for entry, default in zip(entries, defaults, strict=True))
+        differs = len({Decimal(text or 0) for text in texts}) > 1
+        if (differs and (own or owner is None)) or (None in entries and any(getattr(each, name) for each in own)):
+            yield price
 
 
-def _as_the_default(rates: Rates, among: set[Field]) -> set[Field]:
-    """The campaigns' prices for types that equal the default. Unless they are confirmed, they are only its copies."""
-    own = {(owner, name) for owner, name in among if owner is not None and name not in PRICES}
-    entries = {(each, name.rpartition(".")[0]) for owner, name in own for each in (owner, None)}
-    prices = _type_prices(rates, entries)
-    return {(owner, name) for owner, name in own if Decimal(prices[owner, name]) == Decimal(prices[None, name])}
-
-
-def _differences(one: Rates, other: Rates) -> set[Field]:
+def _differences(one: _Terms, other: _Terms) -> set[Field]:
     if one.campaigns == other.campaigns:
         one, other = replace(one, campaigns={}), replace(other, campaigns={})
     first, second = _prices(one), _prices(other)
-    entries = {(owner, name.rpartition(".")[0]) for owner, name in (*first, *second) if name not in PRICES}
-    first |= _type_prices(one, entries)
-    second |= _type_prices(other, entries)
+    written = {each for each, _ in first.items() ^ second.items()}
     differences = {
         each
-        for each, _ in first.items() ^ second.items()
-        if each not in first or each not in second or Decimal(first[each]) != Decimal(second[each])
+        for each in written
+        if each[1] in PRICES
+        and (each not in first or each not in second or Decimal(first[each]) != Decimal(second[each]))
     }
+    for owner, kind in {(owner, name.rpartition(".")[0]) for owner, name in written if name not in PRICES}:
+        differences.update(_type_differences(one, other, owner, kind))
     return differences | ({_CURRENCY} if one.currency != other.currency else set())

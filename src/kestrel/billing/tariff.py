@@ -41,6 +41,8 @@ class Revision(Struct, frozen=True, array_like=True):
     """The prices that were set for this date although they held already. The currency stands for all."""
     names: bytes = b""
     """A hash of which prices its edit named, if it has one. It tells a second load from another edit."""
+    copies: str = ""
+    """If set, the key of the entry that lists the campaigns' prices which an edit only copied from the default."""
 
     @property
     def key(self) -> str:
@@ -105,6 +107,9 @@ class Tariff:
     def read_table(self, table: str) -> dict[str, CampaignRates]:
         return decode(self._read(table), dict[str, CampaignRates])
 
+    def read_copies(self, key: str) -> frozenset[Field]:
+        return decode(self._read(key), frozenset[Field])
+
     def price(self, minute: int, campaign: str) -> Price | None:
         if not (revision := self.at(minute)).has_prices:
             return None
@@ -132,7 +137,11 @@ def split_table(rates: Rates) -> tuple[Rates, str, bytes]:
     value = encode(dict(sorted(rates.campaigns.items())))
     if len(value) < TABLE_BYTES:
         return rates, "", b""
-    return replace(rates, campaigns={}), f"table-{hashlib.blake2b(value, digest_size=16).hexdigest()}", value
+    return replace(rates, campaigns={}), _key_of(value), value
+
+
+def _key_of(table: bytes) -> str:
+    return f"table-{hashlib.blake2b(table, digest_size=16).hexdigest()}"
 
 
 def with_table(rates: Rates, table: str, read: Callable[[str], bytes]) -> Rates:
@@ -190,6 +199,8 @@ class Change(NamedTuple):
     rates: Rates
     confirms: Sequence[Field] = ()
     names: bytes = b""
+    copies: frozenset[Field] | None = None
+    """None if no edit made it. Rates that are stated again then keep their copies, and others have none."""
 
 
 def revise(
@@ -202,18 +213,25 @@ def revise(
 ) -> dict[str, bytes]:
     """The entries that set these rates, each from its minute. There are none for those that the books have already."""
     revisions, entries = ([*tariff.revisions], {}) if tariff else ([], {RATES_KEY: encode(floor)})
-    tables, set_at = {"", *(each.table for each in revisions)}, max(now, (tariff and tariff.latest.set_at) or 0)
-    for start, whole, confirms, names in changes:
+    tables = {"", *(key for each in revisions for key in (each.table, each.copies))}
+    set_at = max(now, (tariff and tariff.latest.set_at) or 0)
+    for start, whole, confirms, names, copied in changes:
         rates, table, campaigns = split_table(whole)
-        if tariff and not confirms:
+        listed = encode(sorted(copied or ()))
+        copies = _key_of(listed) if copied else ""
+        if tariff:
             before = tariff.at(start)
-            stored = before.has_prices, before.start, replace(before.rates, tz=tariff.tz), before.table
+            stored = before.has_prices, before.start, replace(before.rates, tz=rates.tz), before.table
             if stored == (True, start, rates, table):
-                continue
+                copies = before.copies if copied is None else copies
+                if not confirms and (copies, rates.tz) == (before.copies, tariff.tz):
+                    continue
         number, digits = revisions[-1].number + 1 if revisions else 1, _digits(revisions, rates.currency)
-        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table, [*confirms], names))
-        entries |= {revision.key: encode(revision)} | ({} if table in tables else {table: campaigns})
-        tables.add(table)
+        revision = Revision(number, start, set_at, rates, digits, by, table, [*confirms], names, copies)
+        revisions.append(revision)
+        entries[revision.key] = encode(revision)
+        entries |= {key: value for key, value in ((table, campaigns), (copies, listed)) if key not in tables}
+        tables |= {table, copies}
     if not entries:
         return {}
     revised = tariff.with_revisions(revisions) if tariff else Tariff(revisions, entries.__getitem__, floor)
