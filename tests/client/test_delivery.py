@@ -11,6 +11,7 @@ import pytest
 
 from kestrel.client import Access, AsyncClient, Denied, Undelivered
 from kestrel.client.backoff import FIRST_S, LONGEST_S, Backoff
+from kestrel.client.delivery import Parcel, encode_event
 from kestrel.client.gateways import FIRST_REST_S, Gateways
 from kestrel.errors import Conflict, Invalid, Unavailable
 from tests.client.fake_gateway import FakeGateway, event
@@ -84,6 +85,17 @@ async def test_a_body_that_is_too_large_is_split():
         delivery = await client.send(map(event, range(10)))
     assert (delivery.saved, [each.index for each in delivery.rejected]) == (9, [7])
     assert len(gateway.written) == len(set(gateway.written))
+
+
+@pytest.mark.parametrize("outcome", ["refused", "unconfirmed"])
+async def test_a_split_body_is_answered_once_its_halves_are(outcome):
+    async with (
+        FakeGateway(lambda e, _: outcome if e["id"] in ("e2", "e7") else "saved") as gateway,
+        AsyncClient(gateway.url, "t") as client,
+    ):
+        gateway.most_events, parcel = 3, Parcel.of([encode_event(event(number)) for number in range(10)])
+        await parcel.attempt(client.transport)
+    assert (parcel.answered, parcel.indexes, parcel.in_doubt) == (True, [2, 7], outcome == "unconfirmed")
 
 
 async def test_a_wrong_token_is_not_retried():

@@ -2,8 +2,12 @@
 
 import errno
 import os
+from collections import Counter
+
+import pytest
 
 from kestrel.client import AsyncClient
+from kestrel.client.diskqueue import DiskBacklog
 from tests.client.fake_gateway import FakeGateway, event
 
 
@@ -30,3 +34,24 @@ async def test_a_queue_on_a_full_disk_drains(tmp_path, monkeypatch):
         except OSError as error:
             raise AssertionError(f"the sender raises {error!r}") from None
     assert len(set(gateway.written)) == 200
+
+
+@pytest.mark.parametrize("lacking", [1, 5])
+@pytest.mark.parametrize("taken", [0, 2])
+def test_an_event_that_did_not_fit_leaves_nothing_in_the_queue(tmp_path, monkeypatch, taken, lacking):
+    def write(descriptor, data, real=os.write):
+        if not os.readlink(f"/proc/self/fd/{descriptor}").startswith(str(tmp_path)):
+            return real(descriptor, data)
+        if len(data) <= lacking:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return real(descriptor, data[:-lacking])
+
+    backlog = DiskBacklog(500, tmp_path, Counter())
+    for _ in range(taken):
+        backlog.add(b'{"id":"taken"}')
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(os, "write", write)
+        backlog.add(b'{"id":"refused","more":"text"}')
+    backlog.close()
+    content = b"".join(path.read_bytes() for path in tmp_path.glob("*.events"))
+    assert (content.count(b'"taken"}\n'), b"refused" in content) == (taken, False)

@@ -74,6 +74,12 @@ def test_an_amount_is_read_if_it_has_one_reading(load, name):
     assert [reason.split(" is ")[0] for reason in reasons] == [f"winPrice {text!r}" for text in unread]
 
 
+def test_a_point_that_groups_thousands_in_one_row_is_not_decimal_in_the_next(load):
+    events, reasons = load({"winPrice": ["750.000", "1.250.000"]})
+    assert [amount for amount, _ in measured(events)] == [1250000]
+    assert reasons == ["winPrice '750.000' is ambiguous; write 750000 or 750.0000"]
+
+
 def test_only_summed_types_are_checked_and_a_point_alone_is_decimal(load):
     events, reasons = load({"type": ["impression", "click"], "winPrice": ["none", "1.234"]})
     assert ([each["winPrice"] for each in events], reasons) == (["none", "1.234"], [])

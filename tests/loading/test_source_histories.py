@@ -191,6 +191,7 @@ class Fickle(World):
             self.is_disturbed = True
             raise Unconfirmed("the answer was lost")
         saved = len(events) - len(rejected)
+        self.reported |= {events[each["index"]]["user"] for each in rejected}
         return {"saved": saved, "pending": [], "refused": [], "unconfirmed": [], "rejected": rejected, "receipt": None}
 
     async def run(self, rows, depth=0):
@@ -215,13 +216,15 @@ async def test_a_row_that_its_partition_rejects_can_be_mended_unless_it_may_have
         world = Fickle(seed, tmp_path)
         world.is_disturbed, rows = False, [world.row(f"u{number}") for number in range(world.draw.choice([1, 5, 40]))]
         for _ in range(3):
+            world.reported = set()
             try:
                 await world.run(rows)
             except Conflict:
                 assert world.is_disturbed, seed
             counted = {*world.counted.values()}
             assert len(counted) == len(world.counted), f"seed {seed}: a row counts twice"
-            rows = [row if row.user in counted else row._replace(time=row.time - 1) for row in rows]
+            world.is_disturbed |= bool(counted & world.reported)
+            rows = [row._replace(time=row.time - 1) if row.user in world.reported else row for row in rows]
         outcomes += world.outcomes
     assert outcomes["freed"] >= 10 and outcomes["not freed"] >= 3
 

@@ -134,7 +134,7 @@ class Parcel:
         try:
             await self._post(transport, transport.haste.wait if hurried else None)
         except TooLarge as error:
-            await self._post_halves(transport, str(error), patient)
+            await self._post_halves(transport, str(error), patient, hurried)
         except (Unavailable, Overloaded) as error:
             self.obstacle = error
             self.in_doubt |= not isinstance(error, Unreachable | Overloaded)
@@ -178,20 +178,22 @@ class Parcel:
         refusal = Overloaded("the cluster is overloaded or a partition has no leader; see `kestrel status`")
         self.obstacle = refusal if again else None
 
-    async def _post_halves(self, transport: Transport, reason: str, patient: bool) -> None:
+    async def _post_halves(self, transport: Transport, reason: str, patient: bool, hurried: bool) -> None:
         events, self.obstacle = self.unsent(), None
         if len(events) == 1:
             self.delivery.rejected.append(Rejection(events[0], reason, self.indexes[0]))
-            self.body, self.indexes = b"", []
+            self.body, self.indexes, self.answered = b"", [], True
             return
         halves = []
         for part in slice(len(events) // 2), slice(len(events) // 2, None):
             half = Parcel.of(events[part])
             half.indexes, half.delivery, half.receipted = self.indexes[part], self.delivery, self.receipted
-            await half.attempt(transport, patient)
+            await half.attempt(transport, patient, hurried)
             self.in_doubt |= half.in_doubt
             if half.obstacle is not None:
                 self.obstacle, self.retry_after = half.obstacle, half.retry_after
                 halves.append(half)
         self.body = b"\n".join(half.body for half in halves)
         self.indexes = [index for half in halves for index in half.indexes]
+        self.answered = all(half.answered for half in halves)
+        self.is_cut_short = any(half.is_cut_short for half in halves)

@@ -103,6 +103,7 @@ class DiskBacklog(Backlog):
         self._write(batch, _checked(event) + b"\n")
 
     def _write(self, batch: Batch, line: bytes) -> None:
+        written = 0
         try:
             if self._file is None:
                 self._path_filling = self._path(batch)
@@ -110,9 +111,12 @@ class DiskBacklog(Backlog):
                 self._need(batch, {self._path_filling})
                 line = HEADER + line
             self._unsynced.add(self._path_filling)
-            while line:
-                line = line[os.write(self._file, line) :]
+            while written < len(line):
+                written += os.write(self._file, line[written:])
         except OSError:
+            if written and self._file is not None:  # A line that lacks only its end would be sent.
+                with suppress(OSError):
+                    os.ftruncate(self._file, os.fstat(self._file).st_size - written)
             self._seal()  # The disk is full, say. No later event may be glued to a half-written one.
             raise
 

@@ -77,8 +77,8 @@ def fitted(
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
         raw, is_summed = members.column(named, take=False), _are_summed(events, field, mapping)
-        with_comma = raw.filter(is_summed & mask_of(pc.match_substring(raw, ","))).unique().to_pylist()
-        has_commas = any(amounts.has_decimal_comma(_text(each, mapping) or "") for each in with_comma)
+        grouped = raw.filter(is_summed & mask_of(pc.match_substring_regex(raw, r",|\..*\."))).unique().to_pylist()
+        has_commas = any(amounts.has_decimal_comma(_text(each, mapping) or "") for each in grouped)
         needs_look = is_loose | (is_summed & has_commas) | _are_odd(raw, field, is_summed, mapping)
         for row, value in zip(np.flatnonzero(needs_look).tolist(), raw.filter(needs_look).to_pylist(), strict=True):
             text = None if value is None else _text(value, mapping)
