@@ -60,8 +60,13 @@ async def fetch(node: Host, document: Document) -> AsyncGenerator[bytes, None]:
             for _ in range(rest.pieces):
                 yield await node.network.call(rest.node, ReadPiece(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
     finally:
-        if rest:
-            node.network.send(rest.node, DropPieces(rest.ticket))
+        drop(node, document)
+
+
+def drop(node: Host, document: Document) -> None:
+    """For every document that is not fetched to its end. Its pieces would take the room of other answers."""
+    if rest := document.rest:
+        node.network.send(rest.node, DropPieces(rest.ticket))
 
 
 def reply(node: Host, document: Document, content_type: str = JSON) -> Response | Download:

@@ -48,6 +48,13 @@ def install(node: Host, api: Api) -> None:
 
 
 async def _get(node: Host, request: Request) -> Download:
+    with contextlib.ExitStack() as held:
+        body = await _gather(node, request, held)
+        return Download(body.rest(node, held.pop_all()), stamp=body.stamp)
+
+
+async def _gather(node: Host, request: Request, held: contextlib.ExitStack) -> _Body:
+    """Closing `held` has the leaders drop their pieces of the answer."""
     source.check_open(node)
     advertiser, count = request.advertiser if "advertiser" in request.query else None, node.view.settings.partitions
     places = _read_cursor(request.query.get("after"), advertiser)
@@ -66,6 +73,9 @@ async def _get(node: Host, request: Request) -> Download:
                 unavailable.append(read.partition)
                 unknown.extend(await _ask_replicas(node, read.partition) if advertiser is None else [advertiser])
         else:
+            held.callback(relay.drop, node, spend.advertisers)
+            if replaced := answers.get(read.partition):
+                relay.drop(node, replaced.spend.advertisers)
             answers[read.partition] = _Answer(spend, began + spend.waited_s)
 
     await _all(map(ask, reads))
@@ -81,8 +91,7 @@ async def _get(node: Host, request: Request) -> Download:
         "unknown": sorted([*unknown, *(name for each in answers.values() for name in each.spend.unknown)]),
         "unavailable_partitions": sorted(unavailable),
     }
-    body = _Body(about, [each for _, each in sorted(answers.items())])
-    return Download(body.rest(node), stamp=body.stamp)
+    return _Body(about, [each for _, each in sorted(answers.items())])
 
 
 async def _all(calls: Iterable[Coroutine[Any, Any, None]]) -> None:
@@ -121,16 +130,17 @@ class _Body:
         opening = msgspec.json.encode(self._about | {"stale": stale})[:-1] + b',"advertisers":['
         return Response(opening, 200, JSON, good_until=at + good_for_s(age_ms), fresh_until=at + fresh_for_s(age_ms))
 
-    async def rest(self, node: Host) -> AsyncIterator[bytes]:
-        yield b""
-        for index, answer in enumerate(each for each in self._answers if each.spend.advertisers.first):
-            if index:
-                yield b","
-            as_of = format_time(answer.spend.watermark.as_of)
-            async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
-                async for piece in pieces:
-                    freshness = {"as_of": as_of, "stale": is_stale(answer.age_ms(max(uptime(), self._stamped_for)))}
-                    yield piece.replace(FRESHNESS, msgspec.json.encode(freshness)[1:-1])
+    async def rest(self, node: Host, held: contextlib.ExitStack) -> AsyncIterator[bytes]:
+        with held:
+            yield b""
+            for index, answer in enumerate(each for each in self._answers if each.spend.advertisers.first):
+                if index:
+                    yield b","
+                as_of = format_time(answer.spend.watermark.as_of)
+                async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
+                    async for piece in pieces:
+                        freshness = {"as_of": as_of, "stale": is_stale(answer.age_ms(max(uptime(), self._stamped_for)))}
+                        yield piece.replace(FRESHNESS, msgspec.json.encode(freshness)[1:-1])
         yield b"]}"
 
 
