@@ -10,6 +10,7 @@ import traceback
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
+from types import FrameType
 from typing import IO, Any
 
 if __name__ == "__main__":
@@ -116,13 +117,22 @@ def stoppable(store: FileStore, function: Callable[..., Any], *arguments: Any) -
     """Runs a job that changes nothing, until it ends or `STOP_SIGNAL` arrives."""
     running = False
 
-    def stop(*_: object) -> None:
+    def stop(_: int, frame: FrameType | None) -> None:
         nonlocal running
-        if running:
+        if running and not _is_importing(frame):
             running = False
             raise _Stopped
 
+    def ignore(unraisable: "sys.UnraisableHookArgs") -> None:
+        """No exception leaves a finalizer, so the job goes on until the next signal."""
+        nonlocal running
+        if unraisable.exc_type is _Stopped:
+            running = True
+        else:
+            sys.__unraisablehook__(unraisable)
+
     signal.signal(STOP_SIGNAL, stop)
+    sys.unraisablehook = ignore
     try:
         try:
             running = True
@@ -131,6 +141,11 @@ def stoppable(store: FileStore, function: Callable[..., Any], *arguments: Any) -
             running = False
     except _Stopped:
         raise Unavailable("the job was stopped; try again") from None
+
+
+def _is_importing(frame: FrameType | None) -> bool:
+    """A module whose import was broken off may never work in this process."""
+    return any(each.f_code.co_filename.startswith("<frozen importlib") for each, _ in traceback.walk_stack(frame))
 
 
 def _take_lane(lane: str) -> None:
