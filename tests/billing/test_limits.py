@@ -3,11 +3,19 @@
 import json
 import socket
 import time
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
 
 from kestrel import limits
+from kestrel.billing.books import View
+from kestrel.billing.drafting import Pricing, book_rates
+from kestrel.billing.leader import SMALL_BOOKS_BYTES, lane_of
+from kestrel.settings import Settings
+from kestrel.storage.store import FileStore
+from kestrel.timeline.effects.books import book
+from kestrel.timeline.timeline import Timeline
 from tests.cluster import event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
 
@@ -44,6 +52,14 @@ def test_the_largest_rates_bill_and_survive_their_leader_without_entering_the_lo
     cluster.wait_healthy()
 
 
+def test_large_rates_that_compress_well_are_not_read_by_the_worker_of_dashboards(tmp_path):
+    campaigns = {f"campaign-{n:06}": {"cpc": "1"} for n in range(30_000)}
+    body, timeline = json.dumps({"currency": "USD", "campaigns": campaigns}).encode(), Timeline(Settings())
+    record = book_rates(FileStore(tmp_path), Pricing(0, View.of(timeline, "a"), None, 0, True, 0), body).record
+    assert book(timeline, record) and record.files[0].size < SMALL_BOOKS_BYTES < len(body)
+    assert lane_of(SimpleNamespace(timeline=timeline), "a") == "books"
+
+
 def test_long_bodies_of_short_requests_are_refused_unread(cluster):
     for path in "invoices", "tokens", "settings", "secret/retire":
         assert cluster.post(f"/v1/{path}", b" " * 20_000 + b"{}").status == 413
@@ -71,7 +87,7 @@ def test_a_client_may_hang_up_at_any_moment(cluster, invoice):
             with socket.create_connection((address.hostname, address.port), 120) as client:
                 client.sendall(f"{head}Content-Length: {len(text)}\r\n\r\n{text}".encode())
                 if delay is None:
-                    assert client.recv(12, socket.MSG_WAITALL)[9:11] == b"20", path
+                    assert client.recv(12, socket.MSG_WAITALL)[9:11] == b"20", f"{path}: {client.recv(4096)[-250:]}"
                 else:
                     time.sleep(delay)
     assert all(map(cluster.running, range(3))) and "Traceback" not in cluster.logs(10_000)

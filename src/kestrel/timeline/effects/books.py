@@ -4,6 +4,9 @@ from kestrel.timeline import records
 from kestrel.timeline.effects.common import add_files, drop_files
 from kestrel.timeline.prefix import Books, Prefix
 
+_LEAST_FILED_BYTES = 1 << 20
+"""Only large entries are booked in a file, and it may hold them in a hundredth of their size."""
+
 
 def book(timeline: Prefix, record: records.Book) -> bool:
     books = timeline.books.get(record.advertiser, Books(opened=timeline.position))
@@ -16,7 +19,7 @@ def book(timeline: Prefix, record: records.Book) -> bool:
     books.version = timeline.position
     books.entries.update({record.key: record.value} if record.value else {}, **record.more)
     books.size += len(record.value) + sum(map(len, record.more.values()))
-    books.size += sum(file.size for file in record.files)
+    books.size += sum(max(file.size, _LEAST_FILED_BYTES * (timeline.level >= 6)) for file in record.files)
     add_files(timeline, record.files)
     timeline.volume_owners |= {file.name: record.advertiser for file in record.files}
     timeline.books[record.advertiser] = books
