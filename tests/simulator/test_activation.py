@@ -12,6 +12,7 @@ from kestrel.epochs import orders, progress
 from kestrel.epochs.restating import compare_totals
 from kestrel.epochs.staging import staged_view
 from kestrel.errors import Unavailable
+from kestrel.serving.source import watermark
 from kestrel.settings import MINUTE_MS, Change, Settings
 from kestrel.slowpath.replay import count_range
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
@@ -67,6 +68,29 @@ def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
         assert not timeline.replay and timeline.in_force.number == (2 if beside in ("nothing", "its own replay") else 3)
         known = await progress._beginnings(scene.leader, progress.AskBeginnings(scene.number))
         assert known.first_minutes[number] == scene.minute
+
+    simulate(SEED, story)
+
+
+async def miss_a_closing(world, scene, number):
+    """Returns the timeline once that epoch is in force. The scene's minute has closed during its activation."""
+    timeline = leading(world, scene.number).timeline
+    await scene.until(scene.closes_at - 1000)
+    with delaying((subtotal_archive, subtotal_tail), 10):
+        activate(world, Epoch(number, BLOCK), open_from=(timeline.closed_until,))
+        await soon(lambda: timeline.in_force.number == number, 60)
+    return timeline
+
+
+def test_a_recount_of_missed_windows_takes_no_replay_back():
+    async def story(world):
+        scene, shown = Scene(world), {}
+        await scene.send("a")
+        partition = leading(world, scene.number)
+        partition.observers.append(lambda _: shown.update({bool(partition.timeline.replay): watermark(partition)}))
+        timeline = await miss_a_closing(world, scene, 2)
+        await soon(lambda: timeline.epoch_of(scene.minute).number == 2, 60)
+        assert shown[True].replayed_through == shown[False].replayed_through
 
     simulate(SEED, story)
 

@@ -142,7 +142,8 @@ def fold_of(partition: Partition) -> Fold:
 def watermark(partition: Partition, read: Read | None = None) -> Watermark:
     timeline = partition.timeline
     age_ms = partition.age_ms() if partition.leading and (read is None or read.at_least is None) else None
-    lost, replayed = tuple(timeline.lost), timeline.last_replay - (timeline.replay is not None)
+    is_replaying = timeline.replay is not None and not timeline.replay.catches_up
+    lost, replayed = tuple(timeline.lost), timeline.last_replay - is_replaying
     reach = timeline.position, timeline.time, timeline.exact_until, timeline.counts_floor
     return Watermark(*reach, age_ms, lost, replayed, timeline.time - timeline.as_of, timeline.floor - reach[-1])
 
