@@ -11,6 +11,10 @@
 - **Still open:** a sum that is declared after the import must use the spelling in the log. With an ingest token and only
   gateways of 0.5.0, `win_price` still misses a sum of `winPrice`, views aren't fitted, and a consumer's flags may drop a field.
   `tests/known_bugs/test_518_unfitted_columns.py` shows the first two.
+- **Why those have no fix:** the loader can't know the field in either case, so whatever it does, it must do to every such file.
+  Keeping `winPrice` would starve a later sum of `winprice`, which works today. Sending both would store each such column twice, and still miss `win_price`.
+  A sum that matched loosely would change the recount of issued invoices. And 0.5.0 gives an ingest token the same answers whether it sums
+  `win_price` or `winPrice`, so a refusal would stop the imports that are right. No value is lost: a replay with the log's spelling counts it.
 - **Cost:** a consumer with mapping flags asks every second. An import makes one more request for a file, and two for each part of a pipe. `--dry-run` has no cluster to ask.
 - **Found in the fix,** by a model that wrote none of it: an empty mapped cell took its value from the column that `--map` had replaced.
   Half a surrogate pair hid a row's price. A gateway that was cut off from etcd named no sum; it now checks the store, or else asks its

@@ -159,7 +159,7 @@ class Poller(Dashboard):
                         break
                 await self.poll(advertiser, old, False)
 
-    async def poll(self, advertiser, node, with_cursor):
+    async def poll(self, advertiser, node, with_cursor, timeout=4.0):
         world, oracle, number = self.world, self.world.oracle, self.partition(advertiser)
         query = {"advertiser": advertiser, "from": self.first_minute() * 60_000}
         query["to"] = (world.true_ms() // 60_000 + 2) * 60_000
@@ -167,7 +167,7 @@ class Poller(Dashboard):
             query["after"] = self.cursors[advertiser]
         asked = SimpleNamespace(time=world.true_ms(), told=oracle.told[number], saved=len(oracle.saved[number]))
         try:
-            response = await call(world, "client", node, Poll(query=query), 4.0)
+            response = await call(world, "client", node, Poll(query=query), timeout)
         except KestrelError:
             return False
         if response.status != 200:

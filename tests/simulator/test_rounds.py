@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from kestrel.partition.intake import Submission
@@ -9,6 +10,7 @@ from kestrel.partition.submit import Part
 from kestrel.stripes import gathering, reporting
 from tests.simulator.process import Session
 from tests.simulator.run import simulate
+from tests.simulator.serving import Poller
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 
@@ -63,3 +65,32 @@ def test_a_stripes_leader_that_returns_does_not_take_the_meantime_for_a_backlog(
         assert world.routes[number].leader == second and state.unarchived_bytes and not state.ungathered_bytes
 
     simulate(SEED, story)
+
+
+def failed_polls(monkeypatch, round_s):
+    gather, answered = gathering.Gatherer._gather, []
+
+    async def slowly(gatherer):
+        await asyncio.sleep(round_s)
+        return await gather(gatherer)
+
+    async def story(world):
+        async def poll(after_s):
+            await asyncio.sleep(after_s)
+            polls = (Poller(world).poll("acme", world.names[0], with_cursor, 10) for with_cursor in (False, True))
+            return all(await asyncio.gather(*polls))
+
+        await (scene := SpreadScene(world)).spread(3)
+        await scene.send("a")
+        assert all(await asyncio.gather(*(poll(number / 4) for number in range(40))))
+        with monkeypatch.context() as patch:
+            patch.setattr(gathering.Gatherer, "_gather", slowly)
+            answered.extend(await asyncio.gather(*(poll(number / 4) for number in range(40))))
+
+    simulate(SEED, story, serving=True)
+    return answered.count(False)
+
+
+@pytest.mark.parametrize("round_s", [0.6, 1.2])
+def test_polls_with_and_without_a_cursor_get_no_503_from_a_slow_leader(monkeypatch, round_s):
+    assert not failed_polls(monkeypatch, round_s)

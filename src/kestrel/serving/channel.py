@@ -77,6 +77,11 @@ class Channel(ABC):
         return 0
 
     @property
+    def needs_leaders_reply(self) -> bool:
+        """Whether readers wait for the fetch that is under way, and a replica's update would void it for them."""
+        return False
+
+    @property
     @abstractmethod
     def waiting(self) -> int:
         """How many readers wait for the next fetch."""

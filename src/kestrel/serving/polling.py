@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -52,6 +53,8 @@ class PollChannel(Channel):
         self._loading: dict[View, list[Poll]] = {}
         self._passes = _PASSES
         self._exact = self._loader(False)
+        self._reviewed_at = self._led_at = -math.inf
+        """The second is the last review before the leader confirmed a fetch."""
 
     def add(self, poll: Poll) -> None:
         if not self._arrived:
@@ -61,6 +64,11 @@ class PollChannel(Channel):
     @property
     def waiting(self) -> int:
         return len(self._arrived) + len(self._confirmed)
+
+    @property
+    def needs_leaders_reply(self) -> bool:
+        """Polls with a cursor then have the cache, or the standby."""
+        return self._standby is not None and any(poll.after is None for poll in self._checking)
 
     def request(self) -> Fetch | None:
         self._checking += self._arrived
@@ -111,6 +119,8 @@ class PollChannel(Channel):
             self._checking = [poll for poll in waiting if poll.after is None or poll.after > position]
             for poll in passed:
                 poll.is_unconfirmed = True
+        elif fetch.confirm:
+            self._led_at = self._reviewed_at
         polls, self._confirmed = self._confirmed + passed, []
         self._answer(polls)
 
@@ -161,7 +171,7 @@ class PollChannel(Channel):
         self._loading = {}
 
     def _review(self, now: float, update: bool) -> bool:
-        self._passes = _PASSES
+        self._passes, self._reviewed_at = _PASSES, now
         if self._standby is not None and source.is_doubted(self._host, self.partition):
             for polls in self._arrived, self._checking, self._confirmed, *self._loading.values():
                 late = {poll: None for poll in polls if poll.after is not None and now >= poll.arrived + _DOUBTED_S}
@@ -170,14 +180,20 @@ class PollChannel(Channel):
                     if not self._answer_stale(poll):
                         self._standby().add(poll)
         for polls in self._arrived, self._checking, self._confirmed:
-            if overdue := [poll for poll in polls if now >= poll.arrived + _patience(poll)]:
-                polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
+            if overdue := [poll for poll in polls if now >= self._deadline(poll)]:
+                polls[:] = [poll for poll in polls if now < self._deadline(poll)]
             for poll in overdue:
                 self._give_up(poll, source.unanswered(source.no_quorum(self._host, self.partition), poll.after))
         in_use = bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
         if self._standby is None and not in_use and not source.is_doubted(self._host, self.partition):
             self._cache, self._memory.used[self] = None, 0  # So that it is not ahead of the replicas next time.
         return in_use or (self._standby is None and self._cache is not None)
+
+    def _deadline(self, poll: Poll) -> float:
+        """A wait for an earlier fetch, which the leader did confirm, is no sign that the leader has gone."""
+        if poll.after is not None:
+            return poll.arrived + STALE_S
+        return min(max(poll.arrived, self._led_at), poll.arrived + source.PATIENCE_S) + source.PATIENCE_S
 
     def _answer_stale(self, poll: Poll) -> bool:
         if (cache := self._cache) is None or poll.after is None or poll.after > cache.mark.position:
@@ -193,7 +209,3 @@ class PollChannel(Channel):
 
 def _of_unknown_age(cache: Cache) -> Moment:
     return Moment(replace(cache.mark, age_ms=None), 0)
-
-
-def _patience(poll: Poll) -> float:
-    return source.PATIENCE_S if poll.after is None else STALE_S

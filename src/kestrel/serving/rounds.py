@@ -179,6 +179,7 @@ class Rounds:
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
         with contextlib.suppress(KestrelError):
             update = await source.ask_replicas(self._host, fetch, Update, cursor, bulk=bool(fetch.large))
-            self._asked.pop(channel, None)
-            channel.take(fetch, update, uptime())
+            if not (channel in self._asked and channel.needs_leaders_reply):
+                self._asked.pop(channel, None)
+                channel.take(fetch, update, uptime())
         del self._stand_ins[channel][cursor]
