@@ -88,7 +88,7 @@ def _route(known: Route, held: Mapping[str, int], offered: Terms) -> tuple[Route
     # therefore names no real run, and its first takeover needs every voter's disk.
     runs = {voter.node: voter.incarnation for voter in known.voters}
     if term <= known.term:
-        renamed = tuple(replace(voter, incarnation=after_recovery(voter.incarnation)) for voter in known.voters)
+        renamed = tuple(Voter(each.node, after_recovery(each.incarnation), each.floor) for each in known.voters)
         voters = renamed if known.leader else known.voters
         lacking = [voter.node for voter in known.voters if voter.node not in (held if voter.incarnation else offered)]
         return replace(known, voters=voters), lacking

@@ -10,10 +10,12 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
-from kestrel.log.entry import COMMITS, Log, Progress
+from kestrel.log.entry import COMMITS, UPTIME, Log, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import Watch
 from kestrel.log.messages import (
@@ -34,10 +36,14 @@ from kestrel.log.peer import read_after
 from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
 from kestrel.log.timing import Now
+from kestrel.log.uptime import SharedUptime
 
+_TIMED = (Append, Ack, Fence, Fenced)
 _BEYOND_ANY_LOG = 2**53
 _TERMS = 2**32
 """The note of commits has its term's mark above the term."""
+_VOTED = 2**63
+"""Above both, it says whether the machine had a vote in that term."""
 
 
 def _mark_of(route: Route) -> int:
@@ -117,8 +123,12 @@ class Replica:
         self._earlier_runs = {progress.incarnation: progress for progress in log.remembered()}
         self._noted = (0, 0)
         """The term and position of this run's last `Progress`."""
+        offset = self._earlier_runs.pop(UPTIME, None)
+        self.uptime = SharedUptime(offset if offset and offset.term <= route.term and self._voting_run() else None)
         noted = self._earlier_runs.pop(COMMITS, Progress(COMMITS, 0, 0))
-        mark, term = divmod(noted.term, _TERMS)
+        mark, term = divmod(noted.term % _VOTED, _TERMS)
+        self._voted_until = (term, noted.synced) if noted.term >= _VOTED else (0, 0)
+        """The term and position of the note of commits, if the machine had a vote then."""
         self._commits = Progress(COMMITS, term, noted.synced)
         if log.term < term == route.term and route.start > 1 and mark not in (0, _mark_of(route)):
             self._remember_commit(term - 1, noted.synced)  # Another term has been given that number.
@@ -217,6 +227,10 @@ class Replica:
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
         self._saved, self._leaders_grace_s, self.witness = now.monotonic, None, None
         self._sources.clear()
+        if self.voting:
+            self.uptime.owe(0)  # The takeover has seen that it holds the whole log.
+        elif not self._voting_run():
+            self.uptime = SharedUptime()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
             self.leader = Leader(self, now, candidate.peers if candidate else {})
@@ -245,9 +259,13 @@ class Replica:
             return
         if self._ended or self.route.term != self.log.term:
             return
+        if isinstance(message, _TIMED) and self.uptime.hear(message.uptime, now):
+            self.doubt_memory()
         match message:
             case Append():
                 self._append(sender, message, now)
+            case Ack() if self.leader and message.last > self.log.last:
+                self.doubt_memory()
             case Ack() if self.leader:
                 self.leader.acknowledged(sender, message, now)
             case Ack() | Agree() | Fenced() if self.candidate:
@@ -256,7 +274,7 @@ class Replica:
                 self.send(sender, Agree(self.route))
             case Fence():
                 self._yield_to_takeover(now, progress=not self.fenced)
-                self.send(sender, self.fence())
+                self.send(sender, self.fence_at(now))
                 self.fill_hole_from(sender)
             case Pull():
                 snapshot, entries = read_after(self.log, message.after)
@@ -285,7 +303,26 @@ class Replica:
         """
         self._ended, self.leader, self.candidate = True, None, None
         named = {before_recovery(voter.incarnation) for voter in self.route.voters}
-        self.log.note_ended((*(run for run in self.log.ended if run in named), self.incarnation))
+        ended = (*(run for run in self.log.ended if run in named), self.incarnation)
+        self.log.note_ended(() if self.uptime.has_lost_time else ended)
+
+    def doubt_memory(self) -> None:
+        """Its machine may have returned to a snapshot. It vouches for nothing alone until it has caught up.
+
+        A leader may since have given positions to a second record, so it drops what it has not committed.
+        """
+        self.uptime.doubt()
+        if self.leader:
+            self.fenced, self.leader, self.candidate, self._noted = True, None, None, (0, 0)
+            self.log.adopt(self.route.term, max(self.log.base, self.commit), self.route)
+            self._note_reached(self.log.term, self.log.last)
+
+    def fence_at(self, now: Now) -> Fenced:
+        """After lost time, it answers as another run would, on a disk that may lack its end."""
+        reply = replace(self.fence(), uptime=self.uptime.read(now))
+        if self.uptime.has_lost_time:
+            return replace(reply, incarnation=self.incarnation + "?", ended=(), acknowledged=None, torn=True)
+        return reply
 
     def fence(self) -> Fenced:
         self.fenced, self.leader = True, None
@@ -318,9 +355,15 @@ class Replica:
 
     def _note_progress(self) -> None:
         """Only `poll` acknowledges, or counts this disk towards a commit, and it comes here first."""
-        if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
-            self._noted = reached
-            self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run())
+        if not self._ended:
+            self._note_reached(self.log.term, self.log.synced)
+            if offset := self.uptime.note(self.log.term, self.log.synced):
+                self.log.remember(offset, keep=self._voting_run())
+
+    def _note_reached(self, term: int, position: int) -> None:
+        if (term, position) > self._noted:
+            self._noted = term, position
+            self.log.remember(Progress(self.incarnation, term, position), keep=self._voting_run())
 
     def _note_commit(self) -> None:
         noted = self._commits
@@ -334,7 +377,10 @@ class Replica:
     def _remember_commit(self, term: int, position: int) -> None:
         self._commits = Progress(COMMITS, term, position)
         mark = _mark_of(self.route) if term == self.route.term else 0
-        self.log.remember(Progress(COMMITS, mark * _TERMS + term, position), keep=self._voting_run())
+        run = self._voting_run()
+        voted = _VOTED if run and term == self.route.term else 0
+        self._voted_until = (term, position) if voted else (0, 0)
+        self.log.remember(Progress(COMMITS, voted + mark * _TERMS + term, position), keep=run)
 
     def _voting_run(self) -> str:
         """The incarnation that the route names on this node, if any."""
@@ -360,6 +406,9 @@ class Replica:
         if (loss.accepted_term if loss else 0) <= self._commits.term < route.term:
             kept = loss.end if loss and loss.term > self._commits.term else route.start - 1
             self.lost_commits |= 0 < kept < self._commits.synced  # A rebuilt route may not know where it starts.
+        left = next((voter.left for voter in route.voters if voter.node == self.node), None)
+        if left and (loss.accepted_term if loss else 0) <= left[0]:
+            self.lost_commits |= self._voted_until > left
         if loss and log.last and log.term < loss.term:
             beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
             self.diverged = beyond or log.term + 1 < loss.term
@@ -388,7 +437,10 @@ class Replica:
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before = log.last
-        if message.sealing or not self.fenced:
+        is_suspect = not message.sealing and self.uptime.has_leader_fallen_back(message.uptime, now)
+        if not (message.sealing or self.uptime.is_old(message.uptime, now)):
+            self.uptime.owe(max(message.commit, message.seen_synced))
+        if message.sealing or not (self.fenced or is_suspect):
             if message.snapshot and message.snapshot.base > log.last:
                 log.checkpoint(message.snapshot)
             for entry in message.entries:
@@ -425,7 +477,7 @@ class Replica:
                 marked = log.damaged or log.synced == 0 < log.last
                 face = self.watch.face(now, log.last_time)
                 state = (source.round, face, source.gap, self.fenced, self.warm, self.fitness, marked)
-                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, self.uptime.read(now)))
 
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:

@@ -15,6 +15,8 @@ class Voter(Struct, frozen=True):
     """The one run of the replica whose acknowledgements count. Empty until a run is promoted."""
     floor: int = 0
     """What the replica had synced when it was promoted. A disk with less has gone back."""
+    left: Annotated[tuple[int, int] | None, levels.NEW] = None
+    """Of a vacancy: the last term before it, and where that ended. Its machine can't have voted for a later commit."""
 
 
 class Loss(Struct, frozen=True):
