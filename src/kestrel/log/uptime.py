@@ -20,32 +20,34 @@ class SharedUptime:
     def __init__(self, noted: Progress | None = None) -> None:
         self.has_lost_time = False
         """This replica may have acknowledged more than it holds."""
-        self._offset_s = noted.synced / 1000 if noted else 0.0
+        self._offset_s = 0.0
+        """From the machine's uptime to the earliest that the clock can be. It has only time that this run saw pass."""
+        self._most_s = noted.synced / 1000 if noted else 0.0
+        """To the latest that it can be."""
         self._noted = noted
         self._owed: int | None = None
         """The doubt ends once the log is synced this far."""
         self._delay_s = 0.0
         self._read_at = math.inf
-        self._leaps_s = 0.0
-        """Uptime that passed all at once, and that no other replica has confirmed yet."""
 
     def read(self, now: Now) -> float:
-        """0 until a leader has started it. It leaves out leaps, which may be a wrong clock's and not a pause."""
+        """0 until this run has heard it. It leaves out leaps, which may be a wrong clock's and not a pause."""
         if (leap_s := now.uptime - self._read_at) > LOST_S / 2 and self._offset_s:
-            self._offset_s, self._leaps_s = self._offset_s - leap_s, self._leaps_s + leap_s
+            self._offset_s -= leap_s
         self._read_at = now.uptime
         return self._offset_s and self._offset_s + now.uptime
 
     def start(self) -> None:
-        self._offset_s = self._offset_s or _FIRST_OFFSET_S
+        self._offset_s = self._offset_s or self._most_s or _FIRST_OFFSET_S
+        self._most_s = max(self._most_s, self._offset_s)
 
     def hear(self, reading: float, now: Now) -> bool:
         """Returns whether the reading shows that this machine has lost time."""
-        if not reading or (ahead_s := reading - self.read(now)) <= 0:
+        if not reading or reading <= self.read(now):
             return False
-        was_running, self._offset_s = bool(self._offset_s), reading - now.uptime
-        lost_s, self._leaps_s = ahead_s - self._leaps_s, max(0.0, self._leaps_s - ahead_s)
-        return was_running and lost_s > LOST_S
+        self._offset_s = reading - now.uptime
+        most_s, self._most_s = self._most_s, max(self._most_s, self._offset_s)
+        return 0 < most_s < self._offset_s - LOST_S
 
     def is_old(self, reading: float, now: Now) -> bool:
         return 0 < reading < self.read(now) - LOST_S
@@ -70,7 +72,7 @@ class SharedUptime:
         """What the machine should remember, if that has changed. A later run must meet the same doubt."""
         if self._owed is not None and synced >= self._owed:
             self.has_lost_time, self._owed = False, None
-        offset_ms, noted = int(1000 * (self._offset_s + self._leaps_s)), self._noted
+        offset_ms, noted = int(1000 * self._most_s), self._noted
         if self.has_lost_time or not offset_ms or (noted and noted.term == term and noted.synced == offset_ms):
             return None
         self._noted = Progress(UPTIME, term, offset_ms)
