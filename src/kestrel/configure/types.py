@@ -41,6 +41,10 @@ def install(node: Host) -> None:
 
 
 async def _get(node: Host, request: Request) -> Response:
+    """An import rejects rows by this list, so it comes from the store if that can be had."""
+    if not node.view.meta.problem:
+        with contextlib.suppress(Unavailable):
+            await changes.read(node.view)
     return json_response({"types": [*BUILT_IN_TYPES, *changes.added_types(node.view)]})
 
 
@@ -61,7 +65,7 @@ def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[
 
 
 async def tell_gateways(view: ClusterView, network: Network, types: tuple[str, ...]) -> list[str]:
-    """Returns those that may still reject them. A stopped one reads the types when it starts."""
+    """Returns those that may still refuse them. A stopped one reads the types when it starts."""
 
     async def takes_them(member: Member) -> bool:
         with contextlib.suppress(Unavailable):

@@ -37,6 +37,7 @@ from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.spreading import Spreading
 from kestrel.ingest.stated_clocks import StatedClocks
+from kestrel.ingest.types import StoredTypes
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
@@ -59,6 +60,7 @@ class Front:
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
+        self._types = StoredTypes(node.view)
         self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/livez", _liveness, Access.PUBLIC, probe=lambda: _LIVE)
@@ -84,7 +86,7 @@ class Front:
             take_refused=spreading.take_refused,
             note_offer=node.efforts.note_offer,
             level=lambda: view.level,
-            may_lack_types=lambda: node.control.may_miss_changes,
+            read_types=self._types.read,
         )
         self._ingest = Ingest(
             node,
@@ -120,6 +122,7 @@ class Front:
                 tasks.create_task(self._ingest.run())
                 tasks.create_task(self._node.rejections.run())
                 tasks.create_task(self._acknowledged.run())
+                tasks.create_task(self._types.run())
                 tasks.create_task(self._stated_clocks.run())
                 tasks.create_task(Balance(self._node.network, self._peers, self.server, self._leads).run())
             if self._readers is not None:

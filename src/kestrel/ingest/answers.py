@@ -22,6 +22,7 @@ from kestrel.http.messages import JSON, Response
 from kestrel.ingest import surges
 from kestrel.ingest.dispatch import PartitionBatch
 from kestrel.ingest.rejections import Cause, Rejections, cause_of, causes_of, text_in_chunks
+from kestrel.ingest.types import TypesRead, already
 from kestrel.partition.submit import MOVED, Outcome, Positions, Result
 from kestrel.settings import Settings
 from kestrel.timeline.stripes import home_of
@@ -48,8 +49,7 @@ class Context(NamedTuple):
     """Says whether the batch has met a resize, and goes on to other logs."""
     level: Callable[[], int] = lambda: levels.OLDEST
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
-    may_lack_types: Callable[[], bool] = bool
-    """Whether a type may have been added without this gateway's knowledge."""
+    read_types: Callable[[], TypesRead] = already
 
 
 @dataclass(slots=True)
@@ -129,10 +129,19 @@ class RequestGroup:
         counts: list[int],
         invalid: dict[int, Invalid],
         chunks: list[Chunk],
+        types: tuple[str, ...] | None = None,
     ) -> None:
-        """`counts` has each request's number of events, and `invalid` is by the request's index."""
+        """`counts` has each request's number of events, and `invalid` is by the request's index.
+
+        `types` are the added ones that were known before decoding, unless that was just now.
+        """
         self._context, self.exchanges, self._counts, self._invalid = context, exchanges, counts, invalid
         self._chunks = chunks
+        self._mistyped = {index for index, its in invalid.items() if any(each.name == "type" for each in its.causes)}
+        """The unanswered requests that have an unknown type."""
+        self._types = context.added_types() if types is None else types
+        self.types_read = context.read_types() if self._mistyped else None
+        """Senders drop rejected events, so an unknown type is only refused unless this finds that none was added."""
         self.unsettled = dict.fromkeys([PartitionBatch(self, chunk) for chunk in chunks])
         self.on_settled: Callable[[PartitionBatch, Result], None] | None = None
         """Called for each of the first batches, once all that it was divided into are settled. It fails if any did."""
@@ -205,7 +214,8 @@ class RequestGroup:
             self._codes[batch.chunk.ordinals[start:end]] = _UNCONFIRMED
         if self._unanswered is None:
             self._unanswered = list(range(len(self._counts)))
-        self._unanswered.remove(index)
+        if index in self._unanswered:  # Otherwise it waits only for `types_read`.
+            self._unanswered.remove(index)
         return self._mixed_answer(index)
 
     def take_answers(self) -> tuple[list[Exchange], list[bytes], list[tuple[Exchange, Response]]]:
@@ -213,11 +223,21 @@ class RequestGroup:
         exchanges, counts, others = self.exchanges, self._counts, []
         if self.unsettled or self._unusual or self._unanswered is not None:
             ready = self._take_ready()
+            if self.types_read is not None and not self.types_read.done():
+                self.types_read.add_done_callback(partial(self._answer_late, self._mistyped.intersection(ready)))
+                ready = [index for index in ready if index not in self._mistyped]
             others = [(exchanges[index], self._mixed_answer(index)) for index in ready if index in self._unusual]
             ready = [index for index in ready if index not in self._unusual]
             exchanges, counts = [exchanges[index] for index in ready], [counts[index] for index in ready]
         _OUTCOMES["saved"].inc(sum(counts))
         return exchanges, list(map(_all_saved, counts)), others
+
+    def _answer_late(self, indexes: set[int], _: TypesRead) -> None:
+        for index in sorted(indexes & self._mistyped):
+            self.exchanges[index].respond(self._mixed_answer(index))
+
+    def _knew_all_types(self) -> bool:
+        return self.types_read is not None and self.types_read.done() and self.types_read.result() == self._types
 
     def _take_ready(self) -> list[int]:
         if self._looked_with == len(self.unsettled):
@@ -266,8 +286,9 @@ class RequestGroup:
         request, invalid = self.exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
         start = int(self._ends[index]) - self._counts[index]
         own = self._codes[start : start + self._counts[index]]
-        if any(each.name == "type" for each in invalid.causes) and self._context.may_lack_types():
+        if index in self._mistyped and not self._knew_all_types():
             invalid = invalid.refuse_types(own)
+        self._mistyped.discard(index)
         codes = own.tobytes()
 
         def having(code: int) -> list[int]:

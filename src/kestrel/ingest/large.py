@@ -132,6 +132,7 @@ class LargeBodies:
                 gateway.bulk.claim(connection, size)
             async with self._junk if junk else self._decoder:
                 self._require_wanted(exchange)
+                types = self._context.added_types()
                 events, invalid, chunks, text = await asyncio.to_thread(
                     self._decode, body.pop(), request.coding, document
                 )
@@ -150,7 +151,7 @@ class LargeBodies:
             log.exception("decoding a large body failed")
             exchange.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
             return
-        group = RequestGroup(self._context, [exchange], [events], {0: invalid} if invalid.causes else {}, chunks)
+        group = RequestGroup(self._context, [exchange], [events], {0: invalid} if invalid.causes else {}, chunks, types)
         pieces, taken = defaultdict[int, list[PartitionBatch]](list), dict[PartitionBatch, asyncio.Future[bool]]()
         for batch in gateway.start_group(group, gateway.now()):
             pieces[batch.chunk.partition].append(batch)
@@ -179,6 +180,9 @@ class LargeBodies:
             if slow:
                 gateway.release([connection])
         gateway.send_pieces([])  # It answers a group whose last pieces were never offered.
+        if group.types_read is not None:  # Until then the body takes memory, but need hold up no other.
+            gateway.release([connection])
+            await asyncio.shield(group.types_read)
 
     def _fail(self, exchange: Exchange, error: KestrelError) -> None:
         self._context.rejections.note_failure(exchange.head.request.caller, error)
