@@ -1,4 +1,4 @@
-"""`accept-loss` looks for a part of the file only where the file belongs."""
+"""`accept-loss` looks for a part of the file only in the nodes' folders."""
 
 import contextlib
 
@@ -11,7 +11,7 @@ from tests.storage.test_partial_copies import lose, rig  # noqa: F401
 @known_bug("a copy that will be moved into place can lie anywhere")
 async def test_a_file_is_not_lost_while_it_is_copied_into_a_folder_nearby(rig):  # noqa: F811
     ref, data = await lose(rig)
-    (folder := rig.path("a", ref).with_name(".rsync-partial")).mkdir()
+    (folder := rig.folder / "downloads").mkdir()
     (folder / rig.path("a", ref).name).write_bytes(data[:400])
     try:
         with contextlib.suppress(Conflict):

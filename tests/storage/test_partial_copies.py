@@ -39,6 +39,16 @@ async def test_a_file_is_not_lost_while_a_node_has_a_part_of_it(rig, node, form)
         await rig.nodes["a"].files.search([ref])
 
 
+@pytest.mark.parametrize("form", [".rsync-partial/{}", "../../incoming/0/{}", "{}.8f3a2b1c.partial"])
+async def test_a_part_is_found_anywhere_in_a_nodes_folder(rig, form):
+    ref, data = await lose(rig)
+    path = (rig.path("b", ref).parent / form.format(rig.path("b", ref).name)).resolve()
+    path.parent.mkdir(parents=True, exist_ok=True)
+    leave(path, data[:400])
+    with pytest.raises(Conflict, match=f"back: b has 400 of its 1,000 bytes in {path}. Finish"):
+        await rig.nodes["a"].files.search([ref])
+
+
 @pytest.mark.parametrize("suffix, size", [(".damaged", 1000), (".part", 400)])
 async def test_a_rotten_copy_or_a_nodes_own_download_holds_up_no_loss(rig, suffix, size):
     ref, _ = await lose(rig)

@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Iterable
 from functools import partial
+from itertools import chain
+from pathlib import Path
 
 from msgspec import Struct
 
 from kestrel import levels
 from kestrel.errors import Unconfirmed, Unreachable
 from kestrel.net.rpc import Network
-from kestrel.storage.copies import DAMAGED, Copies
+from kestrel.storage.copies import PARTIAL, Copies
 from kestrel.storage.store import FileStore, UnreadableFile, look_up
 from kestrel.timeline.files import FileRef
 from kestrel.topics import topic
@@ -44,11 +47,15 @@ async def _ask(network: Network, ref: FileRef, node: str) -> list[str]:
 
 
 def _find(store: FileStore, ref: FileRef) -> dict[str, int]:
-    """Blocks. A short copy may have been set aside as damaged, and rsync writes under a hidden name."""
+    """Blocks. Tools copy to another folder, or under a longer name, which rsync also hides."""
     path, sizes = store.path(ref.name), {}
-    hidden = sorted(path.parent.glob(f".{path.name}.*"))
-    for each in path, store.path(ref.name + DAMAGED), *hidden:
-        with contextlib.suppress(UnreadableFile):  # A fetch reports that.
-            if (found := look_up(each, ref.name)) and (found.st_size < ref.size or each in hidden):
+    alike = set[Path]()
+    for folder, inner, names in chain(os.walk(store.root.parent), os.walk(path.parent)):
+        alike.update(Path(folder, name) for name in names if path.name in name)
+        if Path(folder) == store.root:  # The other partitions' folders would take long.
+            inner[:] = [name for name in inner if not name.isdigit()]
+    for each in sorted(alike - {path.with_name(path.name + PARTIAL)}):
+        with contextlib.suppress(UnreadableFile, PermissionError):  # A fetch reports that.
+            if (found := look_up(each, ref.name)) and (found.st_size < ref.size or each.name.startswith(".")):
                 sizes[str(each)] = found.st_size
     return sizes

@@ -27,7 +27,7 @@ CHECKED_BYTES = 4 * MIB
 _SYNCED_BYTES = 8 * MIB
 """A copy is synced as it grows, so that a large one doesn't hold up the log's next sync."""
 DAMAGED = ".damaged"
-_PARTIAL = ".part"
+PARTIAL = ".part"
 _UPLOAD = ".upload"
 _SENT = ".sent"
 _HOT_MINUTES = 60
@@ -112,7 +112,7 @@ class Copies:
 
     async def write(self, ref: FileRef, chunk_at: Callable[[int], Awaitable[memoryview]]) -> None:
         """The copy appears only once it is whole, verified and durable. Raises `DamagedFile` if the chunks are not."""
-        partial, digest = self.store.path(ref.name + _PARTIAL), Checksum()
+        partial, digest = self.store.path(ref.name + PARTIAL), Checksum()
         file: BinaryIO | None = None
 
         def add(chunk: memoryview, start: int, is_last: bool) -> None:
