@@ -42,6 +42,23 @@ def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_r
         assert read(cluster)[0] == 1 + originals_return
 
 
+def test_copies_that_were_written_over_the_folders_wait_after_a_reboot(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        save(cluster, "first")
+        cluster.wait_healthy()
+        etcd.kill(0)
+        copy_disks(cluster, tmp_path / "old")
+        save(cluster, "second")
+        cluster.cut_power(0, 1, 2)
+        etcd.start(0)
+        for node in range(3):
+            shutil.copytree(tmp_path / "old" / str(node), cluster.node_dir(node), dirs_exist_ok=True)
+            (cluster.node_dir(node) / "acknowledged").unlink(missing_ok=True)
+        cluster.restart(0, 1, 2)
+        assert "trust-disks 0" in advice(cluster, "its folders are copies")
+
+
 def test_old_copies_wait_also_when_etcd_is_rebuilt_from_them(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)

@@ -21,11 +21,12 @@ def copy_disks(cluster, folder):
 
 
 def put_back(cluster, copies):
-    """As from snapshots of the disks, which keep the time of birth by which a copy is told."""
+    """As from snapshots of the disks, which keep the time of birth and the reserve by which a copy is told."""
     cluster.cut_power(0, 1, 2)
     for node in range(3):
         copy, mark = copies / str(node), cluster.node_dir(node) / "log" / "synced"
-        mark.write_bytes((copy / "log" / "synced").read_bytes())
+        with mark.open("r+b") as file:
+            file.write((copy / "log" / "synced").read_bytes())
         mark.replace(copy / "log" / "synced")
         shutil.rmtree(cluster.node_dir(node))
         copy.rename(cluster.node_dir(node))

@@ -14,6 +14,8 @@ _POSITION = attrgetter("position")
 class Image:
     """One partition's log as plain data."""
 
+    garbled = False
+
     def __init__(self, term=0, snapshot=None, entries=(), damaged=False, held=None, ended=(), remnant=(), torn=False):
         self.term, self.snapshot, self.entries, self.damaged = term, snapshot, list(entries), damaged
         self.held, self.ended, self.remnant, self.torn = held, ended, remnant, torn
@@ -155,6 +157,7 @@ class Log:
 
     has_remnant = property(lambda self: self.memory.has_remnant)
     torn = property(lambda self: self.memory.torn)
+    garbled = property(lambda self: self.memory.garbled)
     remnant = property(lambda self: self.memory.remnant)
     may_grow_back = property(lambda self: self.memory.may_grow_back)
 

@@ -7,17 +7,18 @@ import pytest
 from kestrel.log.entry import Entry
 from kestrel.storage.wal import Wal
 from kestrel.storage.wal.format import MARK_NAME, Segment
+from tests.log.test_mending import ENTRIES, Log, replica, talk
 from tests.node.test_lost_disks import advice, read, save
 from tests.storage.waiting import flip, settle
 
 
-async def written(folder):
+async def written(folder, last=b"second"):
     """Two batches, and a mark that a power cut has left before the second."""
     wal = Wal(folder, lambda: None)
     wal.log(0).append(Entry(1, 1, 0, True, b"first"))
     await settle(wal)
     mark = (folder / MARK_NAME).read_bytes()
-    wal.log(0).append(Entry(2, 1, 0, True, b"second"))
+    wal.log(0).append(Entry(2, 1, 0, True, last))
     wal.close()
     (folder / MARK_NAME).write_bytes(mark)
     return max(folder.glob("*.wal"))
@@ -51,6 +52,30 @@ async def test_unused_space_is_no_cause_for_doubt(tmp_path):
     with (await written(tmp_path)).open("ab") as file:
         file.write(bytes(5000))
     assert reopened(tmp_path) == (2, False, False)
+
+
+HARMS = {
+    "bit in the body": lambda data: data[:-9] + b"y" + data[-8:],
+    "bit in the magic": lambda data: b"JWAL".join(data.rsplit(b"KWAL", 1)),
+    "unwritten sector": lambda data: data[:1024] + bytes(512) + data[1536:],
+    "unwritten end": lambda data: data[:1536].ljust(8192, b"\0"),
+    "unwritten size": lambda data: data[:-1],
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+@pytest.mark.parametrize("harmed", ["a", "ab"])
+async def test_two_disks_with_wrong_bytes_do_not_vouch_for_each_other(tmp_path, harm, harmed):
+    path = await written(tmp_path, b"x" * 3000)
+    path.write_bytes(HARMS[harm](path.read_bytes()))
+    replicas = {name: replica(name, f"{name}2", Log(ENTRIES)) for name in "abc"}
+
+    def copy_marks(log):
+        for name in harmed:
+            replicas[name].log.torn, replicas[name].log.garbled = log.torn, log.garbled
+
+    assert reopened(tmp_path) == reopened(tmp_path, copy_marks) == (1, True, False)
+    assert bool(talk(replicas, 5)) == (harm.startswith("unwritten") or harmed == "a")
 
 
 def newest_file(cluster, node):

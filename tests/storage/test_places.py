@@ -13,6 +13,7 @@ from kestrel.cluster.records import Cluster
 from kestrel.log.places import place_of
 from kestrel.settings import Settings
 from kestrel.storage.birth import born_ns
+from kestrel.storage.reserve import reserve
 
 FILE_CLOCK_TICK_S = 0.02
 
@@ -71,3 +72,17 @@ def test_a_fresh_copy_keeps_its_place_through_a_power_cut(config, births, tmp_pa
         if path.stat().st_ino not in synced:
             path.write_bytes(b"")
     assert (identity.read_folder(copy.dir), identity.place(copy)) == (name, place)
+
+
+def test_each_copy_that_is_written_over_a_folder_gives_it_another_place(config, births, tmp_path):
+    """That is what `cp -a` does."""
+    (tmp_path / "trial").touch()
+    if not reserve(tmp_path / "trial"):
+        pytest.skip("this file system reserves no space")
+    places = [identity.place(config)]
+    shutil.copytree(config.dir, tmp_path / "old")
+    for _ in range(2):
+        time.sleep(FILE_CLOCK_TICK_S)
+        shutil.copytree(tmp_path / "old", config.dir, dirs_exist_ok=True)
+        places.append(identity.place(config))
+    assert len(set(places)) == 3 and identity.place(config) == places[-1]

@@ -24,6 +24,7 @@ from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.settings import Settings
 from kestrel.storage import disk
 from kestrel.storage.birth import born_ns
+from kestrel.storage.reserve import is_reserved, reserve
 from kestrel.storage.wal.format import MARK_NAME
 from kestrel.times import format_duration, now_ms
 
@@ -57,6 +58,10 @@ class _Place(Struct, frozen=True):
 
     identity_born_ns: int
     mark_born_ns: int
+    reserved_ns: int = 0
+    """The birth of a mark for which space was reserved."""
+    overwritten_ns: int = 0
+    """When a copy was last written over the mark."""
 
 
 async def read_cluster(meta: MetaStore) -> Cluster | None:
@@ -162,11 +167,23 @@ def place(config: NodeConfig) -> str:
         with contextlib.suppress(OSError):
             write_private(path, codec.encode(first))
     if mark_born_ns:
-        return place_of(first.identity_born_ns if mark_born_ns == first.mark_born_ns else mark_born_ns)
+        stamp_ns = first.identity_born_ns if mark_born_ns == first.mark_born_ns else mark_born_ns
+        return place_of(stamp_ns + _overwritten_ns(mark, path, first))
     # This file system keeps no times of birth. A time of change also tells a copy, but takes `chown` for one.
     with contextlib.suppress(OSError):
         return place_of(path.stat().st_ctime_ns)
     return place_of(randbits(32))
+
+
+def _overwritten_ns(mark: Path, path: Path, known: _Place) -> int:
+    """An overwritten file keeps its birth, but loses its reserve. That is recorded before it gets another."""
+    with contextlib.suppress(OSError):
+        if known.reserved_ns == born_ns(mark) and not is_reserved(mark):
+            known = replace(known, reserved_ns=0, overwritten_ns=mark.stat().st_ctime_ns)
+            write_private(path, codec.encode(known))
+        if known.reserved_ns != born_ns(mark) and reserve(mark):
+            write_private(path, codec.encode(replace(known, reserved_ns=born_ns(mark))))
+    return known.overwritten_ns
 
 
 def usable_path(folder: Path, name: str) -> Path:

@@ -83,6 +83,10 @@ class Log(Protocol):
         """Whether a last write was cut off as torn. Damage to one that was acknowledged can look the same."""
 
     @property
+    def garbled(self) -> bool:
+        """Whether that write had wrong bytes, which a torn one seldom has."""
+
+    @property
     def held(self) -> int | None:
         """Where a damaged log ended before the damage, if that is known."""
 

@@ -329,6 +329,8 @@ class Replica:
         log, intact = self.log, self._intact()
         log.salvage()
         ended = log.ended if intact else ()
+        if log.garbled and self._acknowledged_earlier() is None:
+            intact = False
         doubts = log.may_grow_back, log.torn, log.has_remnant
         return Fenced(
             self.route,

@@ -19,12 +19,13 @@ MAGIC = b"KWAL"
 VERSION = 1
 MARK_NAME = "synced"
 TORN_NAME = "torn"
-"""An empty file, which stands in for `Head.torn` from before a cut until the heads are durable."""
+"""Stands in for `Head.torn` from before a cut until the heads are durable, and for `garbled` unless it is empty."""
 
 _FIELDS = struct.Struct("<4sBB?xIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 _MARK = struct.Struct("<4sBxxxQQ")
+_SECTOR_BYTES = 512
 _NO_END = 2**63
 _FILE_NAME = re.compile(r"(\d{12})-([0-9a-f]{16})\.wal", re.ASCII)
 
@@ -103,6 +104,8 @@ class Head(Struct):
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
     torn: bool = False
     """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
+    garbled: bool = False
+    """The first of those bytes were wrong, and not just unwritten. That is more likely damage."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
@@ -187,6 +190,17 @@ def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
     if len(body) != length or xxh3_64_intdigest(body) != checksum:
         return None
     return Frame(kind, partition, durable, run, position, count, time, body, carried)
+
+
+def is_garbled(data: bytes, salt: int, offset: int) -> bool:
+    """Whether all of a file's bad frame was written. A torn write ends the file early, or leaves sectors as zeros."""
+    fields, end = data[offset : offset + _FIELDS.size], offset + HEADER_BYTES
+    if data[offset + _FIELDS.size : end] == _CHECKSUM.pack(xxh3_64_intdigest(fields, salt ^ offset)):
+        _, _, _, _, _, length, *_ = _FIELDS.unpack(fields)
+        end += length
+    sectors = range(offset - offset % _SECTOR_BYTES, end, _SECTOR_BYTES)
+    is_unwritten = any(not any(data[max(start, offset) : start + _SECTOR_BYTES]) for start in sectors)
+    return end <= len(data) and not is_unwritten
 
 
 def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:

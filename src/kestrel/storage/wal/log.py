@@ -109,6 +109,10 @@ class PartitionLog:
         return self.head.torn
 
     @property
+    def garbled(self) -> bool:
+        return self.head.garbled
+
+    @property
     def held(self) -> int | None:
         return self.head.held
 
@@ -294,7 +298,7 @@ class PartitionLog:
 
     def clear_torn(self) -> None:
         if self.head.torn:
-            self.head.torn = False
+            self.head.torn = self.head.garbled = False
             self.write_head()
 
     def reset(self, dropped: bool) -> None:

@@ -54,6 +54,9 @@ def recover(directory: Path) -> Recovered:
             if torn is not None:
                 if data.count(0, torn) < len(data) - torn:  # Zeros are space that was allocated in advance.
                     (directory / format.TORN_NAME).touch(0o600)
+                    if format.is_garbled(data, segment.salt, torn):
+                        os.truncate(directory / format.TORN_NAME, 1)
+                        disk.sync_path(directory / format.TORN_NAME)
                     disk.sync_path(directory)
                 segment.size = torn
                 os.truncate(path, torn)
@@ -66,8 +69,9 @@ def recover(directory: Path) -> Recovered:
         log.error("the log in %s is damaged or incomplete at byte %d of file %d", directory, damage[1], damage[0])
     logs = {partition: findings.rebuild(partition, damage) for partition in findings.partitions()}
     if torn_end := format.TORN_NAME in os.listdir(directory):
+        garbled = (directory / format.TORN_NAME).stat().st_size > 0
         for head, _, _ in logs.values():
-            head.torn = True
+            head.torn, head.garbled = True, head.garbled or garbled
     next_number = max([mark[0], *(segment.number for segment in segments)]) + 1
     return Recovered(segments, next_number, logs, bool(damage), torn_end)
 
