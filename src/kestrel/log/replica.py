@@ -227,9 +227,9 @@ class Replica:
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
         self._saved, self._leaders_grace_s, self.witness = now.monotonic, None, None
         self._sources.clear()
-        if self.voting:
+        if self.voting and self.uptime.read(now):
             self.uptime.owe(0)  # The takeover has seen that it holds the whole log.
-        elif not self._voting_run():
+        elif self.voting or not self._voting_run():
             self.uptime = SharedUptime()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:

@@ -38,7 +38,7 @@ class SharedUptime:
         return self._offset_s and self._offset_s + now.uptime
 
     def start(self) -> None:
-        self._offset_s = self._offset_s or self._most_s or _FIRST_OFFSET_S
+        self._offset_s = self._offset_s or _FIRST_OFFSET_S
         self._most_s = max(self._most_s, self._offset_s)
 
     def hear(self, reading: float, now: Now) -> bool:
