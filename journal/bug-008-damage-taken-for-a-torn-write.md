@@ -19,7 +19,7 @@ That one may also be torn, so a plain power cut ends by itself even if it tears 
 |---|---|
 | Sync the mark before acknowledging | Two syncs for each commit, and the mark can be lost or damaged too. |
 | Mark every torn log as damaged | A power cut under load can tear two, and would then need `trust-disks`. |
-| Tell a tear from damage by its bytes: a short file, or a sector of zeros | Damage can look like that too, and a file system that exposes stale blocks tears into garbage. Either guess can be wrong. |
+| Tell a tear from damage by its bytes: a short file, or a sector of zeros | Damage can look like that too, and a file system that exposes stale blocks tears into garbage. Either guess can be wrong. It was added later, on top of the rule. |
 | Bound the loss by the bad frames' headers, and go on if another log is as long | It would make the wait below rarer, but the header may be the damaged part. Not built. |
 
 ## Tests
@@ -34,10 +34,18 @@ and `tests/simulator/test_witness.py` loses a real commit that way.
   `trust-disks`. It used to go on. Nothing on the disks tells it from the loss above.
 - Heads have one more field, which is absent in older logs and then false.
 
+## The same batch damaged on both disks
+
+Both copies are then gone, and two torn logs vouched for each other. The witness exposes that unless the batch is newer than it,
+and so does [the note of commits](bug-504-one-note-overruled.md) unless every machine has restarted.
+
+"The bytes are those of a torn write" was only partly true. A torn write ends the file early, or leaves whole sectors as zeros. A bad frame with neither sign is now marked `garbled`,
+and its disk doesn't count as sound. A wrong guess loses nothing: a power cut that really tears one log into garbage, and tears a second, now waits for `trust-disks`.
+`test_two_disks_with_wrong_bytes_do_not_vouch_for_each_other` shows it.
+
 ## What remains
 
-If the same last batch is damaged on both disks that hold it, both copies are gone, and it looks like a plain power cut.
-So does damage on one, while the other has gone back unnoticed. The witness exposes both unless the batch is newer than it.
-
-So does [the note of commits](bug-504-one-note-overruled.md) now, if one machine that saw the commit has not restarted: see the torn cases in `tests/log/test_remembered_commits.py`.
-After a power cut of them all, the bytes are those of a torn write. `tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows that, and is expected to fail.
+Both disks may zero a sector of that batch, or cut it off. Then they hold the very bytes that a power cut just before the sync leaves, and that must end by itself.
+A frame that has a sector of zeros of its own passes too. A mark with a second sync would tell these apart, at the price of two syncs in a row for every commit.
+It was not built: disks that forget their last synced write would forget that mark first.
+`tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows the rest, and is expected to fail.

@@ -24,7 +24,9 @@ before. For the pause, `test_a_loss_is_not_accepted_while_a_copy_has_paused` bes
 
 ## Options and wrong guesses
 
-During the pause itself nothing tells the copy from a file that was cut short, so no longer wait would do: only the operator knows. A copy that is made in another folder, or on a node of an earlier release, is still not seen.
+During the pause itself nothing tells the copy from a file that was cut short, so no longer wait would do: only the operator knows. The search first covered only the file's own folder, and missed `rsync --partial-dir`.
+It now covers the node's folder, apart from other partitions' files, and any name that contains the file's. A copy outside that folder could be on any machine, so no search would do.
+A node of an earlier release has no way to be asked. `tests/known_bugs/test_199_copy_in_another_folder.py` shows the first, and is expected to fail.
 
 ## Cost
 

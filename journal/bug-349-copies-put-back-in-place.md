@@ -28,13 +28,15 @@ There were three holes, and each has its own fix.
 
 `tests/storage/test_places.py`, `tests/log/test_takeover_rule.py`, `tests/node/test_copied_folders.py` and `tests/node/test_second_crash.py`.
 
-## What no program can tell
+## Overwritten files, on machines that restart
 
-Files that are overwritten in place, as by `cp -a`, on machines that then restart, are a snapshot in all but their times of change. A recursive `chown`
-after a power cut leaves the same. So this is part of [bug 12's limit](bug-012-disks-go-back-unwitnessed.md).
+This was first given up, since an overwritten file differs only in its time of change, which a recursive `chown` sets too. That overlooked the truncation with which a copy begins.
+`log/synced` now has 64 KiB reserved beyond its end, which truncating frees. A folder that has lost that reserve gets a new place.
+The birth of a symbolic link would show it too, but rests on how each tool treats links.
 
-A symbolic link can't be overwritten, so its birth would expose `cp -a` too. That was not built: it rests on how one tool treats links, and `rsync --inplace` would still pass.
+A tool that writes without truncating still passes, and so does any copy on a file system that reserves no space. Those are part of [bug 12's limit](bug-012-disks-go-back-unwitnessed.md).
 
 ## Cost
 
 Copies of a crashed or running cluster that are started with `--recover-metadata` now need `trust-disks`, even if they lack nothing.
+So do two folders whose file systems drop the reserve before a power cut. It was tried only on ext4.

@@ -9,11 +9,13 @@ but the takeover cleared that mark. Saved events vanished, and status was health
 If the other two have gone on before that machine answers, nothing can be held up any more. It then raises an alarm until its node is restarted.
 
 **Wrong guess.** A model that tested the fix started that machine 10 s late, and there was no alarm. The others had given the note's number to a new term.
-So the note now has a hash of the run that led. The alarm is still missed if the others have since gone beyond both the note's term and its position.
+So the note now has a hash of the run that led. That still missed the alarm once the others had gone beyond both the note's term and its position.
+So from level 6, a vacancy in the route keeps the last term before it, and where that ended. A machine that voted for a later commit knows that it was lost, however many terms have passed.
+A machine that has been replaced opens no replica, and raises no alarm.
 
 **Rejected.** Waiting for whatever one machine had synced. A leader's last write often reaches no follower, so one lost disk would then need `trust-disks`.
 
 **Cost.** As for bug 503.
 
-**Test.** The cases "same term" in `tests/log/test_remembered_commits.py`. The planted bug `a_leader_noting_nothing` lost no event any more,
+**Test.** The last one in `tests/log/test_lost_time.py`, and the cases "same term" in `tests/log/test_remembered_commits.py`. The planted bug `a_leader_noting_nothing` lost no event any more,
 because the new note caught it. The planted bugs now run without that note.

@@ -4,18 +4,18 @@
 
 **Cause.** A gateway judged types by its last settings, however old those were.
 
-**Fix.** While it can't use the metadata store, it refuses the events of unknown types, and saves the others. Senders then try another gateway.
-If a request has so many invalid events that they are written down already, all its events are called unconfirmed.
+**Fix.** An event is rejected for its type only if a read of the metadata store, begun after the request arrived, finds the types by which it was decoded (`ingest/types.py`).
+Otherwise it is refused, and its sender keeps it. The request's other events are saved meanwhile.
+If it has so many invalid events that they are written down already, all its events are called unconfirmed.
 
-Refusing throughout an outage of etcd would let one event of a bad type stall a sender that repeats whole bodies. No type can be added then,
-so a gateway rejects again once [the coordinator has said for 10 s that it has no store either](bug-540-coordinator-without-etcd.md).
-My first version had no such wait. A model that tested it cut off the coordinator itself, which rejected a new type for 2 s until it was replaced.
+**What failed.** The first fix refused only once the gateway had noticed that it lacked the store. That left the seconds before, and those after a pause.
+It also rejected again once the coordinator had no store either, although a type might have been added before that. That mechanism is gone.
+It had turned the read down because any sender could then put load on etcd. Requests share a read, and a gateway makes at most 20 a second.
 
-**Rejected, on paper.** Reading the settings from the store before each such rejection. It is exact, but any sender could then put load on etcd.
+**Result.** A real gateway's connections to etcd were cut while a type was added. Release 0.5.0 rejected that type in one run of three, and had reconnected in the others.
+Now it was refused until the gateway had the store again, and saved in all three.
 
-**Cost.** For the first 15 s or more of an outage of etcd, events of a bad type get 429 and not 422.
+**Cost.** Throughout an outage of etcd, events of a bad type get 429 and not 422. A sender that repeats whole bodies is held up by such an event until then.
+At other times, the answer to such a request waits for the read, and up to 50 ms for its turn.
 
-**What remains.** A gateway takes some seconds to notice a cut link, and one that wakes from a pause, or whose link has just healed, may answer before its watch has caught up.
-`--add-type` fails in both cases and names the gateway, as before.
-
-**Tests.** `tests/gateway/test_unknown_types.py` and `tests/control/test_without_the_store.py`.
+**Test.** `tests/gateway/test_unknown_types.py`.

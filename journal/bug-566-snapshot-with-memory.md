@@ -1,16 +1,46 @@
-# Bug 566: a snapshot with memory stays dangerous until a reboot
+# Bug 566: a machine that returned to a snapshot with its memory was believed
 
-**Status:** open. No fix was built.
+**Status:** fixed at level 6, where the machine's uptime goes back too. The rest is open.
 
 **Found by** a model that wrote none of the code, from the limit in [a second crash](second-crash.md).
 
-**Cause.** The note in memory goes back with the disk, and a restarted process believes it. If the leader dies before that replica has caught up,
-a record that only those two held is lost, unless the witness has it.
+**Cause.** The process, its disk and the note in memory all go back, and agree. If the leader dies before that replica has caught up,
+a record that only those two held is lost, unless the witness has it. A leader that went back beside a dead machine simply led on, and used positions twice.
 
-| Option, on paper | Verdict |
+## Fix
+
+Nothing on that machine can show the return, but the others' uptimes have gone on. So a log's replicas share a clock (`log/uptime.py`). Each runs it by its uptime,
+sends its reading along, and takes any later one that it hears. Its offset is noted in memory too, for the next process.
+
+- A replica that hears a reading over 5 s ahead answers a fence as if it had rebooted, until it has caught up with a leader.
+- A leader steps down and drops its uncommitted records. So it does if a follower's log, or the witness, is ahead of its own.
+- A follower takes no records from a leader whose readings suddenly fall back.
+
+| Option | Verdict |
 |---|---|
-| Name the note after the hypervisor's generation id | It can't be tested without a hypervisor. It would not cover the process that the snapshot brings back, which is believed without any note. |
-| [The note of commits](bug-503-newer-note-ignored.md) | It goes back too, and the third replica never saw that commit. |
-| Stop believing notes | That brings back bug 375, an outage after two ordinary faults, for the sake of a procedure that the manual forbids. |
+| The hypervisor's generation id | On paper: Linux doesn't show it to programs, and only some versions announce a change. |
+| Compare wall clocks | On paper: one wrong clock would take a replica's voice away. |
+| Doubt every process that finds a gap in its own time | On paper: that covers the rest too, but any long stall beside a dead machine would need an operator. |
+| Stop believing notes | It brings back bug 375, and leaves the running process believed. |
 
-**Test.** `test_a_note_that_went_back_with_its_disk_proves_nothing` in `tests/known_bugs/test_012_nothing_remembers_a_commit.py`, expected to fail.
+**Wrong guess.** The first version believed every uptime. The simulator lets one machine's clocks leap by a day, and three of its tests then never recovered.
+A replica now sends only the time that it saw pass, and compares what it hears with all that may have passed.
+
+## Results
+
+Three real nodes, with etcd down and one follower cut off. An event was saved, and the leader was killed. The other follower got its old folder and notes back, and
+restarted in a time namespace with its old uptime. No hypervisor was used. Release 0.5.0 lost the event in three runs of three. Now the partition waited for the leader, and kept it in all three.
+Without the old uptime, both lost it.
+
+## Cost
+
+A virtual machine that is frozen for over 5 s with its clock looks the same. If it led beside a dead machine, or its leader dies meanwhile, the partition
+waits for that machine or for `trust-disks`. Four messages have 9 more bytes. The CPU was not measured.
+
+## What remains
+
+- If the hypervisor moves the uptime on, every machine sees what it would after a stopped process. So it does if less than 5 s are lost.
+- Another replica must have watched the time pass. One that was stopped, restarted or put back meanwhile accuses nobody, and then only the witness is left.
+- Two machines that return together can commit for a moment before they hear from the third.
+
+**Tests.** `tests/log/test_lost_time.py`. `tests/known_bugs/test_012_nothing_remembers_a_commit.py` has the first remaining case, expected to fail.

@@ -59,7 +59,7 @@ def run(client: Client, args: argparse.Namespace) -> None:
         say(f"Still to expire: partition {', '.join(map(str, outcome.held_back))}. `kestrel status` says what waits.")
     if outcome.unreached:
         raise Unavailable(
-            f"{', '.join(outcome.unreached)} did not answer, and may reject events of the new types. "
+            f"{', '.join(outcome.unreached)} did not answer, and may refuse events of the new types. "
             "Bring back, stop or remove those gateways, and repeat this command before you send such events"
         )
 

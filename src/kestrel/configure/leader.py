@@ -86,7 +86,7 @@ async def _store_if_newer(view: ClusterView, logged: Change) -> None:
 
 
 async def restore_types(view: ClusterView, network: Network, leaders: Leaders) -> None:
-    """For the end of a restore. Senders are waiting, and would give up the events whose type a gateway rejects."""
+    """For the end of a restore. Senders are waiting, and a gateway refuses the types that it has yet to hear of."""
     logged = [each.change for each in await leaders.each(AskStanding, InForce) if each.change]
     if (newest := max(logged, key=lambda change: change.number, default=None)) and newest.types:
         await _store_if_newer(view, newest)
