@@ -42,10 +42,11 @@ and so does [the note of commits](bug-504-one-note-overruled.md) unless every ma
 "The bytes are those of a torn write" was only partly true. A torn write ends the file early, or leaves whole sectors as zeros. A bad frame with neither sign is now marked `garbled`,
 and its disk doesn't count as sound. A wrong guess loses nothing: a power cut that really tears one log into garbage, and tears a second, now waits for `trust-disks`.
 `test_two_disks_with_wrong_bytes_do_not_vouch_for_each_other` shows it.
+The first version also marked bytes that are nothing like a frame. `test_torn_writes_on_all_three_disks_lose_nothing` then waited for ever, since it tears as a file system that exposes old blocks does.
 
 ## What remains
 
-Both disks may zero a sector of that batch, or cut it off. Then they hold the very bytes that a power cut just before the sync leaves, and that must end by itself.
+Both disks may zero a sector of that batch, cut it off, or garble a whole header. Then they hold the very bytes that a power cut just before the sync leaves, and that must end by itself.
 A frame that has a sector of zeros of its own passes too. A mark with a second sync would tell these apart, at the price of two syncs in a row for every commit.
 It was not built: disks that forget their last synced write would forget that mark first.
 `tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows the rest, and is expected to fail.

@@ -59,6 +59,7 @@ HARMS = {
     "bit in the magic": lambda data: b"JWAL".join(data.rsplit(b"KWAL", 1)),
     "unwritten sector": lambda data: data[:1024] + bytes(512) + data[1536:],
     "unwritten end": lambda data: data[:1536].ljust(8192, b"\0"),
+    "unwritten old block": lambda data: data[: data.rindex(b"KWAL")] + 99 * b"another file",
     "unwritten size": lambda data: data[:-1],
 }
 

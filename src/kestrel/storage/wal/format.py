@@ -6,11 +6,12 @@ import struct
 from bisect import bisect_right
 from enum import IntEnum
 from operator import itemgetter
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
+from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.route import Route
@@ -104,8 +105,8 @@ class Head(Struct):
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
     torn: bool = False
     """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
-    garbled: bool = False
-    """The first of those bytes were wrong, and not just unwritten. That is more likely damage."""
+    garbled: Annotated[bool, levels.NEW] = False
+    """The first of those bytes were wrong, and not just unwritten. That is more likely damage. Earlier releases ignore it."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
@@ -193,11 +194,16 @@ def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
 
 
 def is_garbled(data: bytes, salt: int, offset: int) -> bool:
-    """Whether all of a file's bad frame was written. A torn write ends the file early, or leaves sectors as zeros."""
-    fields, end = data[offset : offset + _FIELDS.size], offset + HEADER_BYTES
+    """Whether all of a file's bad frame was written. A torn write ends the file early, or leaves sectors as zeros.
+
+    Some file systems leave old blocks instead, so bytes that are nothing like a frame count as unwritten too.
+    """
+    fields, end = MAGIC + data[offset + len(MAGIC) : offset + _FIELDS.size], offset + HEADER_BYTES
     if data[offset + _FIELDS.size : end] == _CHECKSUM.pack(xxh3_64_intdigest(fields, salt ^ offset)):
         _, _, _, _, _, length, *_ = _FIELDS.unpack(fields)
         end += length
+    elif not data.startswith(MAGIC, offset):
+        return False
     sectors = range(offset - offset % _SECTOR_BYTES, end, _SECTOR_BYTES)
     is_unwritten = any(not any(data[max(start, offset) : start + _SECTOR_BYTES]) for start in sectors)
     return end <= len(data) and not is_unwritten
