@@ -28,6 +28,9 @@ During the pause itself nothing tells the copy from a file that was cut short, s
 It now covers the node's folder, apart from other partitions' files, and any name that contains the file's. A copy outside that folder could be on any machine, so no search would do.
 A node of an earlier release has no way to be asked. `tests/known_bugs/test_199_copy_in_another_folder.py` shows the first, and is expected to fail.
 
+A model that tested the tools found three more holes. `aws s3 cp` writes under a longer name, which is now found. A node that paused missed the question
+but answered the search, so the nodes are asked again afterwards. A paused copy that was given its full size in advance looks like a rotten one, and is still passed over.
+
 ## Cost
 
-An operator must delete copies that really were cut short before giving their file up. A holder that is silent delays the command by 5 s more.
+An operator must delete copies that really were cut short before giving their file up. A holder that is silent delays the command by 10 s more.

@@ -5,8 +5,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict
-from kestrel.files import garbage
+from kestrel.errors import Conflict, Unconfirmed
+from kestrel.files import garbage, unfinished
 from kestrel.log.route import Loss
 from kestrel.storage.store import Unfetchable
 from tests.storage import test_files
@@ -46,6 +46,21 @@ async def test_a_part_is_found_anywhere_in_a_nodes_folder(rig, form):
     path.parent.mkdir(parents=True, exist_ok=True)
     leave(path, data[:400])
     with pytest.raises(Conflict, match=f"back: b has 400 of its 1,000 bytes in {path}. Finish"):
+        await rig.nodes["a"].files.search([ref])
+
+
+async def test_a_node_that_was_silent_at_first_is_asked_again(rig, monkeypatch):
+    ref, data = await lose(rig)
+    leave(rig.path("b", ref), data[:400])
+    call, silent = rig.nodes["a"].network.call, {"b"}
+
+    async def after_a_pause(node, request, *others, **options):
+        if isinstance(request, unfinished.AskUnfinished) and node in silent:
+            raise Unconfirmed(f"{silent.pop()} is silent")
+        return await call(node, request, *others, **options)
+
+    monkeypatch.setattr(rig.nodes["a"].network, "call", after_a_pause)
+    with pytest.raises(Conflict, match="b has 400"):
         await rig.nodes["a"].files.search([ref])
 
 

@@ -127,11 +127,13 @@ class Files:
             if not (replicator := self.replicators.get(partition_of_file(ref.name))):
                 raise Unavailable(f"the leader has yet to look for {ref.name}; try again")
             # They come first, or a copy that is finished meanwhile would be seen neither in part nor whole.
-            parts = await unfinished.describe(self._node.network, {*ref.holders, *replicator.finders(ref)}, ref)
+            nodes = {*ref.holders, *replicator.finders(ref)}
+            parts = await unfinished.describe(self._node.network, nodes, ref)
             try:
                 await self._search(ref, replicator)
             except Unfetchable as error:
-                if parts:
+                # A node that was silent at first may have answered the search.
+                if parts := parts or await unfinished.describe(self._node.network, nodes, ref):
                     advice = "Finish that copy; or, to give the file up, delete it and try again"
                     raise Conflict(f"{ref.name} may be on its way back: {parts}. {advice}") from error
                 raise

@@ -106,7 +106,7 @@ class Head(Struct):
     torn: bool = False
     """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
     garbled: Annotated[bool, levels.NEW] = False
-    """The first of those bytes were wrong, and not just unwritten, which suggests damage. Earlier releases ignore it."""
+    """The first of those bytes were wrong, and not just unwritten. Earlier releases ignore it."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
