@@ -160,7 +160,7 @@ async def test_the_events_of_a_lost_receipt_are_sent_again(options, status):
         gateway.receipt_problems = [status]
         async with client.sender(**options) as sender:
             for number in range(4):
-                await sender.put(event(number))
+                assert sender.offer(event(number))  # It never yields, so all four share a request and a receipt.
             await sender.flush(saved=True)
             assert sender.stats == SenderStats(waiting=0, pending=0, saved=4, rejected=0)
     assert gateway.written == ["e0", "e1", "e2", "e3", "e1", "e3"]

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import random
 import tempfile
 import time
 from pathlib import Path
@@ -15,6 +14,7 @@ from kestrel.control.effort import Usage
 from kestrel.partition.partition import Partition
 from kestrel.storage.copies import Copies
 from kestrel.troubles import DutyState, Troubles
+from tests.simulator.chance import seeded
 from tests.simulator.fleet import faults, promises
 from tests.simulator.fleet.network import Network
 from tests.simulator.fleet.process import DISK_BYTES, Threads, Workers, owned_task
@@ -28,9 +28,8 @@ def simulate(seed, story=faults.story, quiet=True):
         runner = asyncio.Runner(loop_factory=VirtualLoop)
         for name, stand_in in (_clocks(runner.get_loop()) | _machine() | _observers()).items():
             stack.enter_context(patch(name, stand_in))
-        stack.callback(random.setstate, random.getstate())
+        stack.enter_context(seeded(seed))
         stack.callback(logging.disable, logging.NOTSET)
-        random.seed(seed)
         logging.disable(logging.ERROR if quiet else logging.NOTSET)
         with runner:
             return runner.run(_supervise(seed, Path(folder), story))
