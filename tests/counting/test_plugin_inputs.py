@@ -16,6 +16,7 @@ from kestrel.counting.explaining import Catcher, Explainer
 from kestrel.counting.identities import Identity, keys_under
 from kestrel.counting.versions import version
 from kestrel.settings import END_OF_TIME
+from tests.counting.dawdling import count_looks, sleep_in_sight
 from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
 
 NOTING, CARELESS, LAZY, UNTYPED = 7240, 7252, 7242, 7324
@@ -62,9 +63,9 @@ def dawdle(events):
     if "hangs" in servers:
         time.sleep(600)
     if "slow" in servers:
-        time.sleep(0.6)
+        sleep_in_sight(0.6)
     for server in {each for each in servers if each and each.startswith("cached")} - _loaded:
-        time.sleep(0.6)
+        sleep_in_sight(0.6)
         _loaded.add(server)
     assert "raises" not in servers
 
@@ -90,6 +91,7 @@ def screen(monkeypatch):
     monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
     monkeypatch.setattr(sandbox, "_definitions", {})
     monkeypatch.setattr(screening, "_known", [])
+    count_looks(monkeypatch)
     _loaded.clear()
     yield lambda rules, events: screening.screen(rules, columns_of(events), 0, END_OF_TIME, 40)
     box._end_child()

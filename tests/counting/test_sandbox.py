@@ -24,6 +24,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.settings import END_OF_TIME
+from tests.counting.dawdling import count_looks, sleep_in_sight
 from tests.counting.traffic import columns_of, event
 
 
@@ -172,7 +173,7 @@ def test_a_rule_that_has_come_to_raise_on_the_bare_event_reports_its_rows(monkey
 def caching(events, slow=".*", seconds=0.6):
     for agent in events["user_agent"].drop_null().to_pylist():
         if agent not in _loaded and re.fullmatch(slow, agent):
-            time.sleep(seconds)
+            sleep_in_sight(seconds)
             _loaded.append(agent)
     return [False] * len(events)
 
@@ -181,6 +182,7 @@ def caching(events, slow=".*", seconds=0.6):
 def screen(try_rule, monkeypatch):
     monkeypatch.setitem(globals(), "_loaded", [])
     monkeypatch.setattr(screening, "_known", [])
+    count_looks(monkeypatch)
 
     def screen(custom, field, *values):
         events = columns_of([event(**{field: each}) for each in values])

@@ -77,8 +77,12 @@ def test_under_tls_a_refusal_ends_the_connection_and_nothing_more_is_decrypted(s
     monkeypatch.setattr(
         served, "on_input", lambda data: parsed.append(len(data)) or type(served).on_input(served, data)
     )
+    refused = post("refused", events)
     with shut_window():
-        answer = client.send(post("refused", events) + post("behind", 1)).read()
+        if not is_first:  # Otherwise one read might take the whole body, and leave nothing to refuse.
+            client.send(refused[:-1])
+            eventually(lambda: turned_away)
+        answer = client.send((refused if is_first else refused[-1:]) + post("behind", 1)).read()
     assert (answer.status, answer.headers["connection"]) == (429, "close") and "wrote none" in answer.detail
     assert client.is_ended() and turned_away == ["127.0.0.1"] and sum(parsed) < 140_000
     assert stage.written[2] == ["first0"] * (not is_first)

@@ -26,10 +26,14 @@ POSTS = {
 
 @pytest.mark.parametrize("seed", range(4))
 def test_no_request_passes_an_earlier_one_of_another_size(seed):
+    """The answers to junk fill the sockets, so they are read while the requests are still being sent."""
     kinds, stage = [*POSTS, *random.Random(seed).choices([*POSTS], k=8), "small"], Stage()
-    with stage.running() as web:
-        client = web.connect().send(b"".join(POSTS[kind](ndjson(event(str(n)))) for n, kind in enumerate(kinds)))
+    posts = b"".join(POSTS[kind](ndjson(event(str(n)))) for n, kind in enumerate(kinds))
+    with stage.running() as web, ThreadPoolExecutor(1) as thread:
+        client = web.connect()
+        sending = thread.submit(client.send, posts)
         assert {client.read().status for _ in kinds} <= {200, 422}
+        sending.result()
     assert stage.written[0] == [*map(str, range(len(kinds)))]
 
 
