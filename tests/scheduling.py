@@ -5,6 +5,7 @@ A file goes to one worker whole, since its tests may share a cluster. See `journ
 With `-m alone`, tests are handed out one by one, and no two workers share a core.
 """
 
+import gc
 import os
 from collections import defaultdict
 
@@ -110,6 +111,12 @@ def pytest_configure(config):
         cores = sorted(os.sched_getaffinity(0))
         size = len(cores) // count
         confine(os.getpid(), cores[number % count * size :][:size])
+
+
+def pytest_collection_finish():
+    """Otherwise a garbage collection visits all the test modules, and stops whichever test is running for 0.3 s."""
+    gc.collect()
+    gc.freeze()
 
 
 def pytest_xdist_make_scheduler(config, log):

@@ -277,6 +277,7 @@ def on_virtual_clock(story: Coroutine[Any, Any, Any], monkeypatch: pytest.Monkey
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         for clock in "time.monotonic", "time.time":
             monkeypatch.setattr(clock, runner.get_loop().time)
+        monkeypatch.setattr("time.clock_gettime", lambda _: time.monotonic())
         return runner.run(story)
 
 
