@@ -130,6 +130,8 @@ async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
         for file in files:
             for holder in file.holders:
                 held[holder] += file.size
+    if held.keys().isdisjoint(request.names):
+        replicator.ownership.require_staying(request.names)
     return {name: held[name] for name in request.names if name in held}
 
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
@@ -74,6 +75,16 @@ class Ownership:
         """Raises unless this cluster is the owner. It makes no request while the replicas stay as they are."""
         async with self._reviewing:
             await self._review()
+
+    def require_staying(self, leaving: Collection[str]) -> None:
+        """Raises if the bucket may list no present replica. Once the others have left, this would look like a copy."""
+        if not self._url or self.is_refused:
+            return
+        replicas = self._partition.replica.route.nodes
+        if self._listed.keys().isdisjoint(replicas) if self._listed else len(leaving) >= len(replicas):
+            raise Unavailable(
+                f"{self._url}/{self._name} has yet to name a node that stays; check that the bucket works"
+            )
 
     async def _review(self) -> None:
         route = self._partition.replica.route

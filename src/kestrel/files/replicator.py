@@ -109,7 +109,8 @@ class FileReplicator:
         """For each lost file, the nodes that have asked whether they need their copy."""
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
         pace = partial(node.files.transfers.pace, Urgency.REPAIR)
-        self.objects = Objects(partition, archive, self._upload, pace, Ownership(partition, node.network, archive))
+        self.ownership = Ownership(partition, node.network, archive)
+        self.objects = Objects(partition, archive, self._upload, pace, self.ownership)
         self.shortfall = Shortfall(unconfirmed=len(partition.timeline.files))
 
     async def run(self) -> None:
