@@ -11,6 +11,7 @@ from tests.simulator.run import simulate
 
 def _simulate(options, seed):
     story = going_back.story if options.going_back else upsets.STORIES.get(options.upsets)
+    story = upsets.mixed(seed) if options.upsets == "mixed" else story
     return simulate(seed, story, options.serving, options.spread)
 
 
@@ -40,7 +41,11 @@ def main():
     parser.add_argument(
         "--going-back", action="store_true", help="take a log's disks back amid resizes, and trust them"
     )
-    parser.add_argument("--upsets", choices=upsets.STORIES, help="add the faults that are hardest on spread partitions")
+    parser.add_argument(
+        "--upsets",
+        choices=[*upsets.STORIES, "mixed"],
+        help="add the faults that are hardest on spread partitions; mixed also has types, sums and views",
+    )
     options = parser.parse_args()
     if options.seed is not None:
         print(_simulate(options, options.seed).oracle.seen)

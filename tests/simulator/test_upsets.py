@@ -6,6 +6,7 @@ import pytest
 
 from kestrel.errors import NotLeader
 from kestrel.partition.partition import Partition
+from kestrel.slowpath.unpublished import Unpublished
 from kestrel.stripes import warming
 from kestrel.timeline.stripes import Stripe
 from tests.simulator import upsets
@@ -19,12 +20,22 @@ def test_the_promises_hold_and_saving_and_closing_go_on(story, seed):
     simulate(seed, upsets.STORIES[story])
 
 
+@pytest.mark.parametrize("story", upsets.WITH_MEASURES)
+def test_they_hold_for_an_added_type_sums_and_a_view(story):
+    seen = simulate(2001, upsets.WITH_MEASURES[story]).oracle.seen
+    assert seen["gathered events"] and seen["exact sums"] and seen["provisional geo"]
+
+
 def a_leader_that_resumes_before_applying_its_records():
     return patch.multiple(
         Partition,
         _may_serve=lambda self: self.state.position >= self.replica.route.start,
         _disown=lambda self, entry: self.intake.folded(entry, None, 0, 0),
     )
+
+
+def a_step_that_publishes_files_on_machines_that_have_left():
+    return patch.object(Unpublished, "_with_present_holders", lambda self, file: file)
 
 
 def a_stripe_that_hides_what_it_has_dropped():
@@ -49,6 +60,7 @@ def a_home_that_never_complains_of_a_cut_link():
     ("bug", "story", "first_seed", "symptom"),
     [
         (a_leader_that_resumes_before_applying_its_records, upsets.passing, 9, ("P1", "P3", "P4")),
+        (a_step_that_publishes_files_on_machines_that_have_left, upsets.draining, 6, "P1: an archive"),
         (a_stripe_that_hides_what_it_has_dropped, upsets.trusting, 2, "P1: a receipt"),
         (a_home_that_gives_no_history_to_a_stripe_ahead_of_it, upsets.trusting, 2, "no progress"),
         (a_home_that_never_complains_of_a_cut_link, upsets.lasting, 1007, "N4"),

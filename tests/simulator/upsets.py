@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from random import Random
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -10,11 +11,13 @@ from kestrel.cluster import layouts
 from kestrel.counting.decode import partition_of
 from kestrel.errors import Unavailable, Unreachable
 from kestrel.log import timing
+from kestrel.log.route import Plan
 from kestrel.partition.partition import Partition
 from kestrel.partition.submit import Outcome
+from kestrel.slowpath import duties
 from kestrel.timeline import records
 from kestrel.timeline.stripes import home_of, is_stripe
-from tests.simulator import going_back, run, stripes
+from tests.simulator import going_back, holders, measures, run, stripes
 from tests.simulator.checking import Broken
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, log_of
 from tests.simulator.faults import Faults
@@ -124,6 +127,7 @@ def installed(world):
         patch.object(Partition, "propose", proposing),
         patch.object(Network, "call", calling),
         patch.multiple(View, _ask=asking, refresh=refreshing),
+        holders.checked(world),
     ):
         yield
 
@@ -134,6 +138,25 @@ async def passing(world):
     with installed(world):
         await run._story(world, faults=Upsets)
         await require_closing(world)
+
+
+async def draining(world):
+    """As `passing`, and some steps are so slow that a stripe leaves its machines after it has done its part."""
+    random, run_parts = world.random, duties.run_parts
+
+    async def slowly(node, timeline, *rest):
+        logs = [each.number for each in timeline.spread.archiving.stripes]
+        parts = await run_parts(node, timeline, *rest)
+        if logs and world.loop.time() < run.FAULTS_S and random.random() < 0.5:
+            old = world.routes[log := random.choice(logs)].nodes
+            others_first = sorted(world.names, key=lambda name: (name in old, random.random()))
+            world.plans[log] = Plan(log, tuple(others_first[:3]))
+            world.announce()
+            await asyncio.sleep(random.uniform(0, 12))
+        return parts
+
+    with patch.object(duties, "run_parts", slowly):
+        await passing(world)
 
 
 async def trusting(world):
@@ -209,4 +232,11 @@ async def _within(world, seconds, failure):
         raise Broken(f"N4: {failure} in {seconds} s, with {faults}: {run.describe(world)}") from None
 
 
-STORIES = {story.__name__: story for story in (passing, trusting, lasting)}
+STORIES = {story.__name__: story for story in (passing, draining, trusting, lasting)}
+WITH_MEASURES = {name: measures.added_to(story, story in (passing, draining)) for name, story in STORIES.items()}
+
+
+def mixed(seed):
+    """Any of the stories, mostly with measures."""
+    random = Random(f"story {seed}")
+    return random.choice([*STORIES.values(), *[*WITH_MEASURES.values()] * 3])
