@@ -230,9 +230,11 @@ class Replication:
     async def _knocked(self, knock: unreached.Knock) -> bool:
         if knock.node != self.node.name:
             return await self.node.network.call(knock.node, knock, bool, unreached.ASK_S)
-        if knock.complainant and (partition := self.partitions.get(knock.partition)):
+        if knock.complainant:
             cause = f"{knock.complainant} can't connect to {knock.node}, though other nodes can. Check the firewall"
-            partition.give_way(cause, unreached.HEEDED_S)
+            for number, partition in self.partitions.items():
+                if home_of(number) == home_of(knock.partition):  # Or balancing would hand it another of those logs.
+                    partition.give_way(cause, unreached.HEEDED_S)
         return True
 
     async def _log_end(self, request: AskLogEnd) -> LogEnd:
