@@ -13,6 +13,10 @@ I also expected [the return to one log](bug-535-two-machines-refuse-impressions.
 
 **Rejected.** Letting the home's order cover them. They may hold saved events, so an operator should see what is at stake.
 
-**Cost.** They show only once the home has gone on, so the order may have to be given twice.
+**The second fix.** They showed only once the home had gone on, so the order had to be given twice. The finder's script repeats it, and so held.
+Status now also lists them while their home is unavailable, and one `trust-disks` names them all.
+
+**Cost.** A planned stripe serves nothing, so even a sound one is listed as having no working leader while its home has none. If it gets the order, it voids that with a new term.
 
 **Test.** `tests/control/test_planned_stripes.py`, and `test_an_order_brings_back_a_planned_stripe_that_holds_nothing` in `tests/simulator/test_recovering_stripes.py`.
+`tests/simulator/fleet/test_planned_stripes.py` gives the order once, and fails without the second fix.

@@ -6,6 +6,10 @@
 
 **Fix.** It asks the replicas of the stripe's home. That costs up to twelve small calls a second for each unknown stripe.
 
-**What remains.** If all three of those are cut off from etcd too, while the new stripes' nodes are not, nobody whom it asks knows.
+**The second fix.** If all three of those lost etcd just after publishing the plan, none of them knew. The stripes still reported that they were warm, so the home opened logs that it could not find.
+That report now carries the stripe's route. So a home knows every stripe that it opens, and gateways learn it there. It costs one small field, which stripes on 0.5.0 don't send.
+
+**Rejected, on paper.** Asking the coordinator too. A home could then still open a stripe that it has yet to find.
 
 **Test.** `test_a_node_finds_a_new_stripe_through_the_replicas_of_its_home` in `tests/control/test_without_the_store.py`.
+The first test of `tests/simulator/fleet/test_planned_stripes.py` fails without the second fix.

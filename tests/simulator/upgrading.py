@@ -16,7 +16,14 @@ from tests.simulator.process import Network, View
 from tests.simulator.run import FAULTS_S, simulate
 from tests.simulator.world import World
 
-HARMLESS = ("Fenced.", "NodeReport.", "PartitionReport.", "AskStretch.most_bytes", "AskHistory.is_following")
+HARMLESS = (
+    "Fenced.",
+    "NodeReport.",
+    "PartitionReport.",
+    "AskStretch.most_bytes",
+    "AskHistory.is_following",
+    "AskHistory.route",
+)
 """New fields that the previous release ignores, and that change no record."""
 
 

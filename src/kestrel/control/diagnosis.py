@@ -39,6 +39,7 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
     routes = [route for _, route in sorted(view.open_routes().items())]
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
     logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
+    logs |= _waiting_planned_stripes(view, roster, logs)
     partitions = [
         _with_stripes(home, view.layout(number), logs) for number, home in logs.items() if not is_stripe(number)
     ]
@@ -89,6 +90,16 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         settings=msgspec.to_builtins(changes.in_force(view)),
         level=view.level,
     )
+
+
+def _waiting_planned_stripes(
+    view: ClusterView, roster: Roster, logs: dict[int, PartitionStatus]
+) -> dict[int, PartitionStatus]:
+    """Those of unavailable homes. A home needs them once it has accepted a loss, so the same order must name them."""
+    homes = [number for number in view.layouts if number in logs and logs[number].state == "unavailable"]
+    routes = [view.routes[each] for home in homes for each in view.layouts[home].planned if each in view.routes]
+    planned = [_partition(view, roster, route, _leader_report(roster, route)) for route in routes]
+    return {each.partition: each for each in planned if not each.leader}
 
 
 def _leader_report(roster: Roster, route: Route) -> PartitionReport | None:

@@ -18,6 +18,7 @@ from kestrel.errors import NotFound, NotLeader, Unavailable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs
 from kestrel.fastpath.stripe import StripeState
+from kestrel.log.route import Route
 from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
 from kestrel.slowpath.lost_files import fold_without
@@ -54,6 +55,8 @@ class AskHistory(Struct, frozen=True):
     unfetchable: tuple[str, ...] = ()
     is_following: Annotated[bool, levels.NEW] = False
     """It has loaded the last answer, so this one may wait for news."""
+    route: Annotated[Route | None, levels.NEW] = None
+    """A warm leader's. The home may open it now, and must then find it even without the metadata store."""
 
 
 class Unarchived(Struct, frozen=True):
@@ -92,6 +95,8 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
     if request.unfetchable:
         await fold_without(node.files.fetch, partition, request.unfetchable, partition.replica.route.nodes)
     timeline, resizing = partition.timeline, partition.resizing
+    if request.route:
+        node.view.learn(request.route)
     if request.is_warm_leader:
         resizing.caught_up_at[request.stripe] = node.now().monotonic
 
@@ -184,7 +189,8 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
             if not (has_all and history.unarchived):  # A home of release 0.5.0 answers at once, also without news.
                 await asyncio.sleep(CUT_EVERY_S)
             last_took_s = took_s if has_all else math.inf
-            history = await ask(replace(first, after=loader.through, is_following=True, is_warm_leader=is_warm))
+            again = replace(first, after=loader.through, is_following=True, is_warm_leader=is_warm)
+            history = await ask(replace(again, route=partition.replica.route) if is_warm else again)
             if history.refolded != refolded:
                 raise Unavailable("a file is back, or events are lost, since this fold was begun")
         if first.released > history.opened:
