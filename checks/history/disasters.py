@@ -256,7 +256,8 @@ class Disasters(Faults):
     async def clock_of_leader(self) -> None:
         """Its monotonic clock jumps too, so it is restarted to put that back."""
         async with self._false_clocks(monotonic=True):
-            node = self._draw.choice([node for node in self._cluster.nodes if node.name in self._leaders])
+            leaders = [node for node in self._cluster.nodes if node.name in self._leaders]
+            node = self._draw.choice(leaders or self._cluster.nodes)  # None is singled out when stripes are aimed at.
             self._note(node.name)
             self._set_clocks([node], DAY)
             async with self._ordeal(live=True, mendable=True):
