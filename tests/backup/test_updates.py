@@ -10,12 +10,13 @@ from tests.backup import story
 from tests.backup.story import refusal, run
 from tests.cluster import Cluster, event, wait_until
 from tests.serving.reading import MINUTE, ok, save
+from tests.spread import in_first_share
 
 FLAGS = ("--partitions", "1")
 
 
 def events(prefix, count, time):
-    return [event(f"{prefix}{number}", time=time) for number in range(count)]
+    return [event(in_first_share(f"{prefix}{number}"), time=time) for number in range(count)]
 
 
 def contents(folder):

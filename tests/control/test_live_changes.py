@@ -166,13 +166,15 @@ def test_a_replica_that_returns_after_trust_disks_gives_up_the_lost_records(star
 
     save("kept")
     settles(cluster)
+    stripes = [each["stripe"] for each in cluster.status()["partitions"][0]["stripes"]]
     cluster.kill(0)
     lost = save("lost")
     cluster.kill(1, 2)
     cluster.wipe(1)
     cluster.restart(0)
     cluster.restart(1)
-    wait_until(lambda: cluster.post("/v1/partitions/0/trust-disks").status == 202, "the order to be taken")
+    for path in (f"/v1/partitions/{log}/trust-disks" for log in (*stripes, 0)):
+        wait_until(lambda path=path: cluster.post(path).status == 202, "the order to be taken")
     save("later")
     assert cluster.get(f"/v1/receipts/{lost}").status == 409
     cluster.restart(2)

@@ -16,6 +16,7 @@ import pytest
 
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal.recovery import recover
+from kestrel.timeline.stripes import is_stripe
 from kestrel.timeline.timeline import Timeline
 from tests.cluster import event, wait_until
 from tests.storage.waiting import flip
@@ -130,7 +131,7 @@ def published(cluster, node):
     with tempfile.TemporaryDirectory() as folder:
         for path in log_files(cluster, node):
             shutil.copy(path, folder)
-        snapshots = [head.snapshot for head, *_ in recover(Path(folder)).logs.values()]
+        snapshots = [head.snapshot for log, (head, *_) in recover(Path(folder)).logs.items() if not is_stripe(log)]
     assert len(snapshots) == PARTITIONS and all(snapshots)
     return [ref for snapshot in snapshots for ref in Timeline.restore(snapshot).files.values()]
 

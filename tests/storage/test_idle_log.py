@@ -8,6 +8,7 @@ from kestrel.log.entry import Entry, Snapshot
 from kestrel.storage.wal import Wal
 from tests.cluster import event, wait_until
 from tests.serving.reading import save
+from tests.spread import in_first_share
 from tests.storage.waiting import settle, until
 
 ADDRESS = "2001:db8::77aa"
@@ -60,9 +61,13 @@ async def test_archived_records_leave_a_log_that_gets_only_clock_ticks(tmp_path,
 
 
 def test_a_drained_node_forgets_the_events(start_cluster):
+    def leader_of_its_log():
+        (home,) = cluster.status()["partitions"]
+        return [*home["stripes"], home][0]["leader"]
+
     cluster = start_cluster("--partitions", "1", nodes=4)
-    save(cluster, [event("e", ip=ADDRESS)])
-    log = cluster.node_dir(leader := cluster.leader(0)) / "log"
+    save(cluster, [event(in_first_share("e"), ip=ADDRESS)])
+    log = cluster.node_dir(leader := wait_until(leader_of_its_log)) / "log"
     assert has_address(log)
     assert cluster.cli("cluster", "drain", leader).returncode == 0
     wait_until(lambda: not has_address(log), "the log's file to go", 120)
