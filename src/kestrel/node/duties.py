@@ -18,6 +18,7 @@ from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
 from kestrel.node import upgrading
 from kestrel.partition.screen import run_job
+from kestrel.slowpath import salvaging
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
@@ -58,6 +59,8 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))
             tasks.create_task(_reach_level(node, partition))
+            if partition.lost_until:
+                tasks.create_task(_repeat(node, partition, salvaging.DUTY, salvaging.Salvager().work, 1.0))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)

@@ -17,7 +17,7 @@ from kestrel.archive.layout import BAND_ROWS, write_archive
 from kestrel.archive.merge import merge_pages
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer
-from kestrel.archive.scan import Selection
+from kestrel.archive.scan import Reading, Selection
 from kestrel.archive.series import Series, group_rows, in_space, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, is_scattered, pools
 from kestrel.archive.splice import splice
@@ -329,14 +329,21 @@ def _merge_archives(store: FileStore, job: Job, partition: int, level: int) -> t
     large = rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
     if large and not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives):
         return splice(store, partition, archives, level)
-    packer, verdicts = Packer(rows, job.salt), []
-    for reading in map(retained.open, parts):
+    return rewrite_records(store, partition, map(retained.open, parts), rows, job.salt, level)
+
+
+def rewrite_records(
+    store: FileStore, partition: int, readings: Iterable[Reading], rows: int, salt: bytes, level: int
+) -> tuple[FileRef, ...]:
+    """An archive and its index for each period. The records, of which there are about `rows`, must fit in memory."""
+    packer, verdicts, versions = Packer(rows, salt), [], set()
+    for reading in readings:
+        versions.add(reading.part.group.definition)
         packer.add(reading.events(), reading.stored("position").to_numpy())
         verdicts.append(reading.duplicate())
     if (records := packer.finish()) is None:
         return ()
     records.duplicate[:] = np.concatenate(verdicts)
-    versions = {part.group.definition for part in parts}
     definition = versions.pop() if len(versions) == 1 else 0
     order = sort_order(records.position)
     periods = (order.take(some) for _, some in group_rows(records.minute.take(order) // ARCHIVE_PERIOD))

@@ -18,7 +18,7 @@ def is_salvaged(store: FileStore, partition: int, term: int) -> bool:
 
 def salvage(store: FileStore, partition: int, term: int, names: Iterable[str]) -> None:
     """Blocks. Each file gets a second name, which outlasts garbage collection and takes no space until then."""
-    folder = store.root.parent / "salvage"
+    folder = _folder(store)
     links = {name: folder / name for name in names}
     for name, link in links.items():
         disk.make_directory(link.parent)
@@ -29,6 +29,14 @@ def salvage(store: FileStore, partition: int, term: int, names: Iterable[str]) -
     _mark(store, partition, term).touch()
     if links:
         log.warning("partition %d no longer lists %d files; they stay in %s", partition, len(links), folder)
+
+
+def salvaged_archives(store: FileStore, partition: int) -> list[Path]:
+    return sorted(_folder(store).glob(f"{partition}/*.parquet"))
+
+
+def _folder(store: FileStore) -> Path:
+    return store.root.parent / "salvage"
 
 
 def _mark(store: FileStore, partition: int, term: int) -> Path:

@@ -1,7 +1,7 @@
 """The calls that homes and stripes make to each other."""
 
 from kestrel.net.parcels import Parcels
-from kestrel.slowpath import parts
+from kestrel.slowpath import parts, salvaging
 from kestrel.stripes import compacting, lending, resizing, warming
 from kestrel.stripes.host import Host
 from kestrel.stripes.loading import Divider
@@ -15,5 +15,6 @@ def install(node: Host) -> None:
     warming.install(node)
     resizing.install(node)
     compacting.install(node)
+    salvaging.install(node)
     Divider(node)
     Reporter(node)

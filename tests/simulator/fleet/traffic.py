@@ -40,7 +40,7 @@ class Traffic:
         world, number, began = self.world, next(self._numbers), self.world.loop.time()
         event = {"id": f"e{number}", "type": "impression", "advertiser": advertiser, "campaign": "c"}
         router = Router(world.settings.partitions)
-        router.add(json.dumps(event | {"time": world.true_ms() - days_ago * DAY_MS}).encode(), False)
+        router.add(json.dumps(event | {"time": world.true_ms() - int(days_ago * DAY_MS)}).encode(), False)
         (chunk,) = router.drain()
         part = Part(chunk.partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time, chunk.size, ticket=number)
 

@@ -1,0 +1,80 @@
+"""Writes lost archives again from the merged ones in `salvage/`. A record keeps its position through every merge."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from kestrel.archive.parquet import Group, groups_of
+from kestrel.archive.scan import Part, Reading, Selection
+from kestrel.archive.series import Integers
+from kestrel.counting.routing import share_indexes
+from kestrel.errors import Damaged
+from kestrel.settings import MINUTE_MS
+from kestrel.slowpath.compaction import REWRITE_BYTES, rewrite_records
+from kestrel.storage.salvage import salvaged_archives
+from kestrel.storage.store import FileStore, partition_of_file
+from kestrel.timeline.files import FileRef
+
+_Piece = tuple[Part, Integers]
+
+
+def carve(store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], salt: bytes) -> tuple[FileRef, ...]:
+    """New archives with the records of the lost ones, which have one share. Empty unless just as many are found.
+
+    `others` are the listed archives that may hold further records of the same minutes and positions.
+    """
+    pieces = list(_find(store, lost, others))
+    if sum(len(rows) for _, rows in pieces) != sum(file.rows for file in lost):
+        return ()
+    partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
+    for batch in _batches(pieces):
+        readings = (Reading(part).take(rows) for part, rows in batch)
+        written += rewrite_records(store, partition, readings, sum(len(rows) for _, rows in batch), salt, level)
+    return tuple(replace(file, share=lost[0].share) for file in written)
+
+
+def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
+    """Whether they share minutes, and positions too."""
+    return one.start < other.end and other.start < one.end and one.first <= other.last and other.first <= one.last
+
+
+def _find(store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef]) -> Iterator[_Piece]:
+    """Several salvaged archives may hold a record. It is taken from the first."""
+    parts = [part for part in _salvaged(store, lost) if any(meet(part.group, file) for file in lost)]
+    listed = Selection().parts(store, others) if parts else []
+    for number, part in enumerate(parts):
+        reading, keep = Reading(part), np.zeros(part.group.rows, np.bool_)
+        position, minute = _positions(part), reading.stored("time").to_numpy() // MINUTE_MS
+        for file in (file for file in lost if meet(part.group, file)):
+            keep |= (file.first <= position) & (position <= file.last) & (file.start <= minute) & (minute < file.end)
+        if share := lost[0].share:
+            events = reading.events()
+            keep &= ~events.click & (share_indexes(events.text("id"), share[1]) == share[0])
+        for other in (*listed, *parts[:number]):
+            if other.path != part.path and meet(other.group, part.group) and keep.any():
+                keep &= ~np.isin(position, _positions(other))
+        if keep.any():
+            yield part, keep.nonzero()[0]
+
+
+def _salvaged(store: FileStore, lost: Sequence[FileRef]) -> Iterator[Part]:
+    for path in salvaged_archives(store, partition_of_file(lost[0].name)):
+        with contextlib.suppress(Damaged):  # Its job may never have finished it.
+            yield from (Part(path, number, group) for number, group in enumerate(groups_of(path)))
+
+
+def _positions(part: Part) -> Integers:
+    return np.asarray(Reading(part).stored("position").to_numpy())
+
+
+def _batches(pieces: Sequence[_Piece]) -> Iterator[list[_Piece]]:
+    batch, size = list[_Piece](), 0
+    for piece in pieces:
+        if batch and size + piece[0].group.size > REWRITE_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(piece)
+        size += piece[0].group.size
+    yield batch

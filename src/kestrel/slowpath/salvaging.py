@@ -1,0 +1,107 @@
+"""A log that has lost records may list archives which those records had merged. Their holders have deleted them.
+
+The merged archives are then in the holders' `salvage/`, so the leader has the listed ones written again from there.
+"""
+
+import logging
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.archive.index import index_name
+from kestrel.counting.shares import overlap
+from kestrel.errors import KestrelError
+from kestrel.files.transfer import Urgency
+from kestrel.limits import MIB
+from kestrel.partition.partition import Partition
+from kestrel.slowpath.carving import carve, meet
+from kestrel.slowpath.host import Host
+from kestrel.slowpath.unpublished import Unpublished
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Rewrite
+from kestrel.topics import topic
+
+logger = logging.getLogger(__name__)
+
+DUTY = "salvaging archives"
+PAUSE_S = 2.0, 300.0
+"""A search that finds nothing is repeated after ever longer pauses, since a node with the records may return."""
+_TIMEOUT_S, _SLOWEST_BYTES_PER_S = 60.0, MIB // 4
+
+
+@levels.new
+@topic(0x5B8E27D4)
+class Carve(Struct, frozen=True):
+    """Answered with the new files and their holders, or with none."""
+
+    lost: list[FileRef]
+    others: list[FileRef]
+    salt: bytes
+    replicas: tuple[str, ...]
+
+
+def install(node: Host) -> None:
+    node.network.handle(Carve, partial(_carve, node))
+
+
+async def _carve(node: Host, request: Carve) -> tuple[FileRef, ...]:
+    files = await node.workers.run("compact", carve, request.lost, request.others, request.salt)
+    return tuple(await node.files.spread_or_delete(list(files), request.replicas, Urgency.REPAIR))
+
+
+class Salvager:
+    """One leadership's, in a log that has accepted a loss."""
+
+    def __init__(self) -> None:
+        self._sought: list[FileRef] = []
+        self._pause_s = self._due_at = 0.0
+
+    async def work(self, node: Host, partition: Partition) -> bool:
+        """A duty."""
+        timeline = partition.timeline
+        if not (timeline.absent and timeline.level >= 6):
+            return False
+        absent = (timeline.files.get(name) for name, each in timeline.absent.items() if not each.found)
+        lost = [file for file in absent if file and file.kind == "archive"]
+        if lost == self._sought and node.now().monotonic < self._due_at:
+            return False
+        self._pause_s = min(2 * self._pause_s, PAUSE_S[1]) if lost == self._sought else PAUSE_S[0]
+        self._sought = lost
+        try:
+            return any([await _replace(node, partition, group) for group in _tangled(lost)])
+        finally:
+            self._due_at = node.now().monotonic + self._pause_s
+
+
+def _tangled(archives: Iterable[FileRef]) -> list[list[FileRef]]:
+    """Groups those whose records can't be told apart. The home's own come last: theirs are what the others leave."""
+    groups: list[list[FileRef]] = []
+    for file in archives:
+        met = [group for group in groups if group[0].share == file.share and any(meet(file, each) for each in group)]
+        groups = [group for group in groups if group not in met] + [[file, *(each for group in met for each in group)]]
+    return sorted(groups, key=lambda group: group[0].share is None)
+
+
+async def _replace(node: Host, partition: Partition, lost: list[FileRef]) -> bool:
+    """Their absences then end as if copies had been put back."""
+    timeline, route = partition.timeline, partition.replica.route
+    near = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
+    near = [each for each in near if overlap(each.share, lost[0].share) and any(meet(each, file) for file in lost)]
+    others = [each for each in near if each.name not in timeline.absent or timeline.absent[each.name].found]
+    request = Carve(lost, others, timeline.settings.salt, route.nodes)
+    holders = [name for file in lost for name in file.holders]
+    timeout_s = _TIMEOUT_S + sum(file.size for file in lost) / _SLOWEST_BYTES_PER_S
+    for name in dict.fromkeys(holders + [name for each in node.view.routes.values() for name in each.nodes]):
+        try:
+            added = await node.network.call(name, request, tuple[FileRef, ...], timeout_s, bulk=True)
+        except KestrelError as error:
+            logger.warning("partition %d: %s could not search its salvage: %s", partition.number, name, error)
+            continue
+        if added:
+            async with Unpublished(node) as unpublished:
+                unpublished.add(added, route)
+                removed = tuple(each for file in lost for each in (file.name, index_name(file.name)))
+                return await partition.propose(Rewrite(removed, await unpublished.confirm(added)))
+    return False

@@ -1,0 +1,70 @@
+"""A home goes back to before its stripes' archives were merged, and their holders have deleted the originals."""
+
+import asyncio
+import copy
+import shutil
+from unittest.mock import Mock
+
+import pyarrow.parquet
+import pytest
+
+from kestrel.control import api
+from tests.simulator.fleet import promises
+from tests.simulator.fleet.run import simulate
+from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
+
+
+def archives(timeline):
+    return [ref for ref in timeline.files.values() if ref.kind == "archive"]
+
+
+def records(world, refs):
+    paths = [(ref.share, promises.path_of(world, min(promises.sound_copies(world, ref)), ref)) for ref in refs]
+    rows = [(share, row) for share, path in paths for row in pyarrow.parquet.ParquetFile(path).read().to_pylist()]
+    return sorted(rows, key=lambda each: each[1]["position"])
+
+
+@pytest.mark.parametrize("days_ago", [0, 0.02], ids=["open windows", "closed windows"])
+def test_the_listed_archives_are_written_again_from_the_merged_ones(days_ago):
+    async def story(world):
+        def home():
+            return world.processes[world.routes[0].leader].node.partitions[0]
+
+        async def step():
+            await asyncio.gather(*(traffic.send(ADVERTISERS[0], days_ago) for _ in range(8)))
+            await world.processes[world.routes[0].leader].spawn(home().archive_all_written())
+
+        await world.create(9, partitions=1)
+        world.spread(0, 2)
+        await world.until(lambda status: status.partitions[0].logs == 2, "the partition is spread")
+        traffic, replicas = Traffic(world), world.routes[0].nodes
+        await step()
+        await step()
+        await asyncio.sleep(1)
+        before = records(world, listed := archives(home().timeline))
+        images = {name: copy.deepcopy(world.hosts[name].disk.images) for name in replicas}
+        for name in replicas:
+            shutil.copytree(world.hosts[name].folder, world.folder / "snapshots" / name)
+        while any(ref.name in home().timeline.files for ref in listed):
+            await step()
+        await world.until(lambda _: not any(promises.sound_copies(world, ref) for ref in listed), "they are deleted")
+
+        for name in replicas:
+            world.wipe(name)
+            (world.folder / "snapshots" / name).rename(world.hosts[name].folder)
+            world.hosts[name].disk.images = images[name]
+            world.start(name)
+        del world.timelines[0]
+        await world.until(lambda status: "trust-disks 0 " in str(status.problems), "it is offered")
+        await world.on_any_node(lambda node: api._trust_disks(node, Mock(params={"partition": "0"})))
+        await world.until(lambda status: status.summary.partitions_available, "the partition goes on")
+        await world.until(
+            lambda _: not {ref.name for ref in listed} & home().timeline.files.keys(), "they are back", 60
+        )
+        await world.until_healthy()
+        after = records(world, archives(home().timeline))
+        assert len(before) == 16 and after[:16] == before
+        assert len({row["id_text"] for _, row in after}) == len(after)
+        assert not (home().timeline.absent or home().timeline.incomplete)
+
+    simulate(0, story)
