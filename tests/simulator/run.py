@@ -16,6 +16,7 @@ from kestrel.timeline.stripes import is_stripe
 from tests.simulator import custom_rule, deferring, failing_calls, lasting_faults, lost_files, settings, stripes
 from tests.simulator import serving as dashboards
 from tests.simulator.billing import Biller
+from tests.simulator.chance import seeded
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
 from tests.simulator.faults import Faults, starts_skewed
 from tests.simulator.loop import VirtualLoop
@@ -34,6 +35,7 @@ def simulate(seed, story=None, serving=False, spread=False):
     story = story or (lasting_faults.story if lasting_faults.is_injected(seed) and not (serving or spread) else _story)
     with (
         tempfile.TemporaryDirectory() as folder,
+        seeded(seed),
         _surroundings(),
         custom_rule.sandboxed(seed),
         dashboards.installed() if serving else contextlib.nullcontext(),
@@ -81,6 +83,8 @@ def _surroundings():
             patch("secrets.token_hex", lambda size: f"{next(names):0{2 * size}x}"),
             patch("time.time", lambda: 0.0),
             patch("kestrel.cluster.leaders.time", SimpleNamespace(monotonic=_monotonic)),
+            patch("kestrel.serving.direct.time", SimpleNamespace(monotonic=_monotonic)),
+            patch("kestrel.serving.publish.time", SimpleNamespace(monotonic=_monotonic)),
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.slowpath.step.read_located", iter),
             patch("kestrel.slowpath.tail.read_located", iter),
