@@ -20,7 +20,7 @@ def test_the_promises_hold_and_saving_and_closing_go_on(story, seed):
     simulate(seed, upsets.STORIES[story])
 
 
-@pytest.mark.parametrize("story", upsets.WITH_MEASURES)
+@pytest.mark.parametrize("story", ["passing", "trusting", "lasting"])
 def test_they_hold_for_an_added_type_sums_and_a_view(story):
     seen = simulate(2001, upsets.WITH_MEASURES[story]).oracle.seen
     assert seen["gathered events"] and seen["exact sums"] and seen["provisional geo"]
