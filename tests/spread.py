@@ -1,6 +1,7 @@
 """Runs any test of a real cluster with all partitions spread: `python -m pytest -p tests.spread tests/billing`.
 
-Tests that count files give their events ids from `in_first_share`. Those that run `trust-disks` assume one log.
+Tests that count files give their events ids from `in_first_share`.
+`tests/spread.txt` lists the tests of backups, drains, lost files and lost disks: pass it as `@tests/spread.txt`.
 """
 
 from itertools import count
@@ -14,6 +15,13 @@ from kestrel.names import partition_of
 from tests.cluster import Cluster, wait_until
 
 LOGS = 2
+EXCUSED = {"tests/backup/test_during_an_upgrade.py": "it begins on release 0.4.0, which can't spread a partition"}
+
+
+def pytest_collection_modifyitems(items):
+    for test in items:
+        if reason := EXCUSED.get(test.nodeid.partition("::")[0]):
+            test.add_marker(pytest.mark.skip(reason=reason))
 
 
 @pytest.fixture(scope="session", autouse=True)
