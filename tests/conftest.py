@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 from collections.abc import Callable, Generator, Iterator
@@ -44,6 +45,16 @@ class _FirstLines:
 def pytest_configure(config: pytest.Config) -> None:
     config.pluginmanager.register(_FirstLines(config))
     config.addinivalue_line("markers", "alone: overloads real nodes, so its limits hold only on cores of its own")
+    # Simulations walk through sets of names, so workers hash alike in every run. Real nodes must each hash differently.
+    if hasattr(config, "workerinput"):
+        os.environ.pop("PYTHONHASHSEED", None)
+    elif config.getoption("numprocesses", None):
+        os.environ.setdefault("PYTHONHASHSEED", "0")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    random.seed(item.nodeid)
 
 
 @pytest.fixture(autouse=True)
