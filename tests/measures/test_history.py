@@ -22,6 +22,7 @@ from kestrel.billing.books import View
 from kestrel.billing.drafting import Drafting, Pricing, book_invoice, book_rates
 from kestrel.billing.estimates import price_preview
 from kestrel.billing.filing import file_books, plan_filing, release_blocks
+from kestrel.billing.late import NeedsArchives
 from kestrel.billing.spend.leader import copy_live, snapshot_of
 from kestrel.billing.spend.messages import Place, ReadSpend
 from kestrel.billing.spend.sheet import Sheet
@@ -285,8 +286,13 @@ class Story(World):
     def invoice(self) -> None:
         timeline, start = self.timeline, parse_minute(self.invoices[-1]["to"]) if self.invoices else START
         job = replace(Drafting.of(timeline, 0, "a", (start, timeline.exact_until)), accepts_missing=True)
-        booking = book_invoice(self.store, job, dry_run=False, shows_author=False)
-        for number, epoch in {epoch.number: epoch for _, epoch in timeline.schedule}.items():
+        epochs = {epoch.number: epoch for _, epoch in timeline.schedule}
+        try:
+            booking = book_invoice(self.store, job, dry_run=False, shows_author=False)
+        except NeedsArchives:
+            job = replace(job, archives=timeline.select("archive"), rules=epochs)
+            booking = book_invoice(self.store, job, dry_run=False, shows_author=False)
+        for number, epoch in epochs.items():
             if number in booking.unpinned:
                 self.publish(Book("", View.of(timeline, "").version, f"epoch-{number}", encode(epoch)))
         self.publish(booking.record)
