@@ -4,8 +4,9 @@ from itertools import pairwise
 
 import pytest
 
+from kestrel.archive.query import too_many
 from kestrel.cli.pages import Pages
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Invalid
 from kestrel.serving import calendar
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import format_minute
@@ -17,16 +18,19 @@ END = START + 6 * DAY_MINUTES
 class Counts:
     """Stands for a client. Answers overtake each other, and the epoch rises after `switch_after` of them."""
 
-    def __init__(self, minutes, switch_after=None, stale=False):
+    def __init__(self, minutes, switch_after=None, stale=False, most_windows=None):
+        self._most_windows = most_windows
         self._minutes, self._switch_after, self._stale = minutes, switch_after, stale
         self._random = random.Random(1)
         self.answers = self.windows = 0
 
-    async def counts(self, advertiser, start, end, campaign, step, tz, view):
+    async def counts(self, advertiser, start, end, campaign, step, tz, view, top):
         for _ in range(self._random.randrange(30)):
             await asyncio.sleep(0)
         epoch = 2 if self._switch_after is not None and self.answers >= self._switch_after else 1
         edges = calendar.edges(start // MINUTE_MS, end // MINUTE_MS, step, calendar.zone_named(tz))
+        if self._most_windows is not None and top is None and len(edges) - 1 > self._most_windows:
+            raise too_many(1000)
         known = set() if self._stale and step != "minute" else self._minutes[advertiser]
         windows = [
             {
@@ -68,5 +72,39 @@ async def test_a_switch_at_any_moment_gives_one_epoch_or_an_error():
         else:
             assert len(windows) == END - START
             (epoch,) = {window["epochs"][0] for _, window in windows}
+            outcomes.add(epoch)
+    assert outcomes == {1, 2, "conflict"}
+
+
+async def halved_windows(client, end, step):
+    pages = Pages(client, START, end, None, step, "Asia/Kolkata", False, "sites")
+    answers = [answer async for answer in pages.of(["a"])]
+    assert len(answers) == pages.for_each_advertiser + pages.extra
+    return [window for answer in answers if answer for window in answer["windows"]]
+
+
+@pytest.mark.parametrize(
+    ("end", "step"), [(START + 360, "minute"), (START + 999, "minute"), (END, "hour"), (END, "day")]
+)
+async def test_a_page_that_no_answer_holds_is_halved_between_windows(end, step):
+    whole = await halved_windows(Counts({"a": [START + 5]}), end, step)
+    assert await halved_windows(Counts({"a": [START + 5]}, most_windows=3), end, step) == whole
+
+
+async def test_a_window_that_no_answer_holds_is_named():
+    with pytest.raises(Invalid, match=f"window from {format_minute(START)} is too large.*shorter --step"):
+        await halved_windows(Counts({"a": []}, most_windows=0), START + 999, "minute")
+
+
+@pytest.mark.parametrize("end", [START + 360, START + 999])
+async def test_a_switch_between_halves_gives_one_epoch_or_an_error(end):
+    outcomes = set()
+    for answers in range(30):
+        try:
+            windows = await halved_windows(Counts({"a": []}, answers, most_windows=100), end, "minute")
+        except Conflict:
+            outcomes.add("conflict")
+        else:
+            (epoch,) = {window["epochs"][0] for window in windows}
             outcomes.add(epoch)
     assert outcomes == {1, 2, "conflict"}

@@ -161,7 +161,8 @@ async def _export_range(args: argparse.Namespace) -> None:
                         if has_events(window) or window.get("incomplete") or not args.skip_empty:
                             table.add(answer["advertiser"], window, answer["as_of"], answer["stale"])
                 done += 1
-                progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(table.rows, "row"))
+                planned = len(advertisers) * pages.for_each_advertiser
+                progress.show(done, planned + pages.extra, plural(table.rows, "row"))
         return stale
 
     async with AsyncClient(options.access(args)) as client:

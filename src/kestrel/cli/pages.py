@@ -4,20 +4,34 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from itertools import combinations, pairwise
+from typing import NamedTuple
 
 from kestrel.client import AsyncClient, Counts
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Invalid
 from kestrel.serving import calendar
 from kestrel.serving.table import has_events
 from kestrel.settings import MINUTE_MS
-from kestrel.times import parse_minute
+from kestrel.times import format_minute, parse_minute
 
 IN_FLIGHT = 16
 DAYS_IN_PAGE = {"hour": 7, "day": 90}
 MINUTES_IN_PAGE = 360
 
-Page = asyncio.Task[Counts | None]
+_TOO_LARGE = "the answer would "
+"""How every release begins its refusal of too many bytes or rows. Other bad requests have the same status."""
+
 Survey = asyncio.Task[tuple[set[int], list[tuple[int, int]]]]
+
+
+class _Halves(NamedTuple):
+    """Of a page that no answer can hold."""
+
+    advertiser: str
+    edges: tuple[int, int, int]
+    survey: Survey | None
+
+
+Page = asyncio.Task[Counts | _Halves | None]
 
 
 class Pages:
@@ -48,6 +62,8 @@ class Pages:
         self._fetching: deque[Page] = deque()
         self._epochs: defaultdict[int, set[int]] = defaultdict(set)
         """Those that the answers have shown, by their `replayed_through`."""
+        self.extra = 0
+        """How many more items `of` has yielded than planned, for pages that were too large."""
 
     @property
     def for_each_advertiser(self) -> int:
@@ -57,21 +73,33 @@ class Pages:
     async def of(self, advertisers: Iterable[str]) -> AsyncGenerator[Counts | None]:
         """Yields None for a request that brought no windows."""
         try:
-            for advertiser in advertisers:
-                for page in self._start_pages(advertiser):
-                    self._fetching.append(page)
-                    if len(self._fetching) >= IN_FLIGHT:
-                        yield await self._fetching.popleft()
-            while self._fetching:
-                yield await self._fetching.popleft()
+            for page in self._in_order(advertisers):
+                if isinstance(found := await page, _Halves):
+                    before, _ = await (found.survey or self._survey(found.advertiser, "total"))
+                    async for part in self._parts(found):
+                        self.extra += 1
+                        yield part
+                    await self._require_epochs(found.advertiser, before)
+                    yield None
+                else:
+                    yield found
         finally:
             for page in self._fetching:
                 page.cancel()
             await asyncio.gather(*self._fetching, return_exceptions=True)
 
+    def _in_order(self, advertisers: Iterable[str]) -> Iterator[Page]:
+        for advertiser in advertisers:
+            for page in self._start_pages(advertiser):
+                self._fetching.append(page)
+                if len(self._fetching) >= IN_FLIGHT:
+                    yield self._fetching.popleft()
+        while self._fetching:
+            yield self._fetching.popleft()
+
     def _start_pages(self, advertiser: str) -> Iterator[Page]:
         if len(self._spans) == 1:
-            yield asyncio.create_task(self._counts(advertiser, self._start, self._end, self._step))
+            yield asyncio.create_task(self._fetch(advertiser, self._start, self._end))
             return
         survey = asyncio.create_task(self._survey(advertiser, "hour" if self._trim else "total"))
         for start, end in self._spans:
@@ -79,10 +107,32 @@ class Pages:
         own = list(self._fetching)[-len(self._spans) :]
         yield asyncio.create_task(self._check(advertiser, survey, own))
 
-    async def _counts(self, advertiser: str, start: int, end: int, step: str) -> Counts:
+    async def _fetch(self, advertiser: str, start: int, end: int, survey: Survey | None = None) -> Counts | _Halves:
+        try:
+            return await self._counts(advertiser, start, end, self._step)
+        except Invalid as error:
+            if _TOO_LARGE not in str(error):
+                raise
+            if len(edges := calendar.edges(start, end, self._step, calendar.zone_named(self._zone))) <= 2:
+                raise Invalid(
+                    f"{advertiser}'s window from {format_minute(start)} is too large: {str(error).partition(';')[0]}; "
+                    "use a shorter --step"
+                ) from None
+            return _Halves(advertiser, (start, edges[len(edges) // 2], end), survey)
+
+    async def _parts(self, halves: _Halves) -> AsyncGenerator[Counts]:
+        """One at a time, since each is among the largest answers."""
+        for start, end in pairwise(halves.edges):
+            if isinstance(found := await self._fetch(halves.advertiser, start, end), _Halves):
+                async for part in self._parts(found):
+                    yield part
+            else:
+                yield found
+
+    async def _counts(self, advertiser: str, start: int, end: int, step: str, top: int | None = None) -> Counts:
         span = start * MINUTE_MS, end * MINUTE_MS
         answer = await self._client.counts(
-            advertiser, *span, campaign=self._campaign, step=step, tz=self._zone, view=self._view
+            advertiser, *span, campaign=self._campaign, step=step, tz=self._zone, view=self._view, top=top
         )
         shown = self._epochs[answer.get("replayed_through", 0)]
         shown.update(epoch for window in answer["windows"] for epoch in window.get("epochs") or [window["epoch"]])
@@ -97,7 +147,8 @@ class Pages:
 
     async def _survey(self, advertiser: str, step: str) -> tuple[set[int], list[tuple[int, int]]]:
         """The range's epochs, and the parts of it that need fetching."""
-        answer = await self._counts(advertiser, self._start, self._end, step)
+        no_names = 0 if self._view or self._campaign is None else None  # All the range's might fit no answer.
+        answer = await self._counts(advertiser, self._start, self._end, step, no_names)
         wanted = [
             (parse_minute(window["start"]), parse_minute(window["end"]))
             for window in answer["windows"]
@@ -105,17 +156,21 @@ class Pages:
         ]
         return {epoch for window in answer["windows"] for epoch in window["epochs"]}, wanted
 
-    async def _page(self, advertiser: str, start: int, end: int, survey: Survey) -> Counts | None:
+    async def _page(self, advertiser: str, start: int, end: int, survey: Survey) -> Counts | _Halves | None:
         _, wanted = await survey
         parts = [(first, last) for first, last in wanted if first < end and last > start]
         if not parts:
             return None
-        return await self._counts(advertiser, max(start, parts[0][0]), min(end, parts[-1][1]), self._step)
+        return await self._fetch(advertiser, max(start, parts[0][0]), min(end, parts[-1][1]), survey)
 
     async def _check(self, advertiser: str, survey: Survey, pages: Sequence[Page]) -> None:
         before, wanted = await survey
         await asyncio.wait(pages)
-        if wanted and (await self._survey(advertiser, "total"))[0] != before:
+        if wanted:
+            await self._require_epochs(advertiser, before)
+
+    async def _require_epochs(self, advertiser: str, before: set[int]) -> None:
+        if (await self._survey(advertiser, "total"))[0] != before:
             raise Conflict(f"a new epoch reached {advertiser} during the export; run it again")
 
 
