@@ -61,6 +61,13 @@ def test_rates_that_begin_later_are_not_denied(cluster, dashboard):
     expect(dashboard(cluster, "soon").page.locator("#tile-spend")).to_contain_text("rates begin on")
 
 
+def test_rates_that_begin_later_bring_their_zone(cluster, dashboard):
+    day = format_time(minutes_ago(0) + 30 * DAY)[:10]
+    set_rates(cluster, "tokyo", cpc="1", tz="Asia/Tokyo", **{"from": f"{day}T00:00:00+09:00"})
+    save(cluster, events(1, "tokyo"))
+    expect(dashboard(cluster, "tokyo").page.locator("#tile-spend")).to_contain_text(re.compile("rates begin on.*00:00"))
+
+
 def issue(cluster, advertiser, start):
     return ok(cluster.post("/v1/invoices", {"advertiser": advertiser, "from": start, "to": start + MINUTE}))["id"]
 
@@ -118,6 +125,33 @@ def test_a_sum_for_one_advertiser_tells_the_others_nothing_false(quick, dashboar
     assert ok(quick.get("/v1/epoch-notes?advertiser=flat")) == {"notes": {}, "replays": {}}
     flat = dashboard(quick, "flat", view="invoices", invoice=issue(quick, "flat", start))
     expect(column(flat.page, "invoice-lines", 6)).to_have_text(["conversion: 15; conversion costs 2 each"])
+
+
+def test_money_has_the_decimals_of_invoices_where_the_browser_knows_others(quick, visit, dashboard):
+    set_rates(quick, "dinar", currency="RSD", cpc="0.4")
+    save(quick, events(3, "dinar", type="click", time=(start := minutes_ago(20)), publisher="bad"))
+    expect(dashboard(quick, "dinar").page.locator("#tile-spend")).to_contain_text("1.20")
+    number = order(quick, "staged", add={"block_publishers": ["bad"]}, replay_from=start, activate=False)
+    page = visit(quick, "/admin", token=quick.admin_token)
+    press(row(page, number), "Activate")
+    expect(page.locator("#question-stakes")).to_contain_text("1.20")
+
+
+def test_a_sum_explains_an_adjustment_only_where_it_has_a_price(quick, dashboard):
+    start = minutes_ago(20)
+    set_rates(quick, "flat", cpc="1")
+    set_rates(quick, "share", cpc="1", prices={"click": {"of_sum": "1"}})
+    order(quick, sums={"click": "estimate"}, replay_from=start)
+    for name in "flat", "share":
+        alike = {"type": "click", "time": start, "estimate": 1, "revenue": 4}
+        save(quick, events(10, name, **alike) + events(2, name, **alike, publisher="bad"))
+        issue(quick, name, start)
+    order(quick, sums={"click": "revenue"}, replay_from=start, notice="Revenue is summed.")
+    order(quick, add={"block_publishers": ["bad"]}, replay_from=start, notice="A bot is blocked.")
+    for name, mentions in ("flat", 0), ("share", 1):
+        board = dashboard(quick, name, view="invoices", invoice=issue(quick, name, start + MINUTE))
+        expect(table := board.page.locator("#invoice-adjustments")).to_contain_text("A bot is blocked.")
+        assert [table.inner_text().count(each) for each in ("Revenue is summed.", "sum 28.0")] == [mentions] * 2
 
 
 def test_an_adjustment_names_a_backdated_price_of_a_type(cluster, dashboard):

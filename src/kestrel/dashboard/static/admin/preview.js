@@ -1,7 +1,7 @@
 // What a staged epoch would change, in counts and money, and what its changed rules catch.
 
 import { byId, element, fact, fill, foreign } from "../shared/dom.js";
-import { NONE, count, moneyIn, plural, sentence, signed } from "../shared/format.js";
+import { NONE, billed, count, plural, sentence, signed } from "../shared/format.js";
 import { sleep } from "../shared/pace.js";
 import { Table, numeric } from "../shared/table.js";
 
@@ -14,7 +14,7 @@ const AMONG = {
   in_force: "Current traffic, as it is counted now",
 };
 
-const change = (amount, currency) => (currency ? moneyIn(currency, { signDisplay: "exceptZero" })(amount) : NONE);
+const change = (amount, currency) => (currency ? billed(amount, currency, { signDisplay: "exceptZero" }) : NONE);
 
 const moneyOf = ({ money }) => Object.entries(money).map(([currency, amount]) => change(amount, currency));
 const read = (api, epoch, signal) => api.get(`/v1/epochs/${epoch}/preview`, {}, { signal, patience: PATIENCE_MS });

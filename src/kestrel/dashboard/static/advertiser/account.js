@@ -14,7 +14,7 @@ export class Account {
   /** Of the estimates. Amounts in different currencies are never added. */
   currency = null;
   shortMoney = () => "";
-  /** Oldest first: `{from, rates, own}` for each change of a price, where `own` maps campaigns to their prices. */
+  /** Oldest first: `{from, rates, digits, own}` for each change of a price. `own` maps campaigns to their prices. */
   #history = [];
   #known = undefined;
 
@@ -69,18 +69,24 @@ export class Account {
     if (known === this.#known) return false;
     this.#known = known;
     this.rates = rates;
-    this.#history = history.map(({ from, rates }) => ({
+    this.#history = history.map(({ from, rates, minor_unit: digits }) => ({
       from: from ? Date.parse(from) : -Infinity,
       rates,
+      digits,
       own: new Map(Object.entries(rates.campaigns)),
     }));
-    if (!rates) return false;
+    if (!history.length) return false;
     try {
-      Object.assign(this.times, timesIn(rates.tz));
+      Object.assign(this.times, timesIn((rates ?? history[0].rates).tz));
     } catch {
       // This browser doesn't know the zone. The page names the one that it uses.
     }
     return true;
+  }
+
+  /** How many decimals invoices have in it. The browser may know another number. */
+  digitsIn(currency) {
+    return this.#history.findLast(({ rates }) => rates.currency === currency)?.digits;
   }
 
   currencyAt(time) {

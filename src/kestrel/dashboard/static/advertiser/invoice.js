@@ -1,7 +1,7 @@
 // One invoice: on screen, on paper and as CSV.
 
 import { byId, element, fact, fill, foreign } from "../shared/dom.js";
-import { count, moneyIn, signed } from "../shared/format.js";
+import { billed, count, digitsOf, moneyIn, signed } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
 import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
 import { isAdded } from "./types.js";
@@ -12,7 +12,6 @@ const COLUMNS = [
   ...["cpm", "cpc", "amount", "currency", "corrects_invoice", "because_of", "notice"],
 ];
 
-const digitsOf = (amount) => amount.split(".")[1]?.length ?? 0;
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
 const noticesOf = ({ notices }, line) => notices?.get(line) ?? [];
 const unread = ({ notices }, line) => !notices && line.causes?.includes("epoch") && "The notices could not be read.";
@@ -22,12 +21,14 @@ const priceOf = ({ rates }, line, name) =>
   line.unpriced ? "0" : (line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name]);
 
 /** A line's added and summed types and their prices, in words. Its amount includes them. */
-function typesOf({ types = {}, prices: own, lines = [{ prices: own }] }) {
+function typesOf({ types = {}, causes, prices: own, lines = [{ prices: own }] }) {
   // An adjustment's prices are those of the `lines` that its campaign would be billed now.
   const prices = lines.flatMap((line) => Object.entries(line.prices ?? {}));
+  // Beside an adjustment, a sum reads as its reason. It can have been one without a price now only if that has gone.
+  const showsAnySum = !causes || causes.includes("rates") || !lines.length;
   const counted = Object.entries(types).flatMap(([name, each]) => {
     const sumHasPrice = prices.some(([type, price]) => type === name && price.of_sum);
-    const sum = each.sum && (sumHasPrice || Number(each.sum)) ? `, sum ${each.sum}` : "";
+    const sum = each.sum && (sumHasPrice || (showsAnySum && Number(each.sum))) ? `, sum ${each.sum}` : "";
     const missing = sumHasPrice && each.missing ? `, ${each.missing} without a value` : "";
     return sum || isAdded(name) ? `${name}: ${each.count}${sum}${missing}` : [];
   });
@@ -41,12 +42,6 @@ function typesOf({ types = {}, prices: own, lines = [{ prices: own }] }) {
 const typesColumn = (rows) => (rows.some(typesOf) ? [{ title: "By type", kind: "words", value: typesOf }] : []);
 
 export const isCredit = ({ total }) => Number(total) < 0;
-
-/** Keeps an amount's own digits, since the browser may know another minor unit for the currency. */
-export function billed(amount, currency) {
-  const digits = digitsOf(amount);
-  return moneyIn(currency, { minimumFractionDigits: digits, maximumFractionDigits: digits })(amount);
-}
 
 export const period = (times, { from, to }) =>
   from === to ? "Adjustments only" : `${times.full(from)} – ${times.full(to)}`;

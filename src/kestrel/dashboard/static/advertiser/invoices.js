@@ -1,12 +1,12 @@
 // The invoices view: keeps the list up to date, and the chosen invoice open.
 
 import { button, byId, fill } from "../shared/dom.js";
-import { sentence } from "../shared/format.js";
+import { billed, sentence } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { amendFragment, fragment } from "../shared/session.js";
 import { Table, numeric } from "../shared/table.js";
 import { plainly } from "./errors.js";
-import { billed, isCredit, period, saveInvoice, showInvoice } from "./invoice.js";
+import { isCredit, period, saveInvoice, showInvoice } from "./invoice.js";
 import { noticesFor } from "./notices.js";
 
 const POLL_MS = 5000;

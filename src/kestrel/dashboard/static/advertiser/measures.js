@@ -14,8 +14,11 @@ export function measuresFor(account) {
   };
   const formats = {};
   /** Rounds as invoices do. Cutting off a float's last digits lets an exact half be seen as one. */
-  const money = ([currency, amount]) =>
-    (formats[currency] ??= moneyIn(currency, { roundingMode: "halfEven" }))(amount.toFixed(9));
+  const money = ([currency, amount]) => {
+    const digits = account.digitsIn(currency);
+    const style = { roundingMode: "halfEven", minimumFractionDigits: digits, maximumFractionDigits: digits };
+    return (formats[`${currency} ${digits}`] ??= moneyIn(currency, style))(amount.toFixed(9));
+  };
   /** One for each currency in which something was spent. They are never added. */
   const amounts = ({ spend, otherSpend = {} }) => {
     if (spend == null) return [NONE];

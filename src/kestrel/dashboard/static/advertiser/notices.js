@@ -1,5 +1,7 @@
 // Finds the operators' notices that explain an invoice's adjustments.
 
+import { EMPTY_SUM, isAdded } from "./types.js";
+
 const UNSURE = "(Perhaps about other campaigns or times.)";
 const NEVER = "9999";
 
@@ -43,6 +45,19 @@ function cameBetween(epoch, replay, before, after) {
   return before.some((old) => old.epoch < epoch && after.some((part) => epoch <= part.epoch && reached(old, part)));
 }
 
+/** Whether all that a replay moved were sums, none of which has a price in these lines. */
+function movedOnlyFreeSums({ before, after } = {}, lines = []) {
+  if (!before || !after || before.impressions !== after.impressions || before.clicks !== after.clicks) return false;
+  const [old, now] = [before, after].map(({ types = {} }) => new Map(Object.entries(types)));
+  const moved = (figure, none) =>
+    [...old.keys(), ...now.keys()].filter(
+      (type) => (old.get(type)?.[figure] ?? none) !== (now.get(type)?.[figure] ?? none),
+    );
+  const hasPrice = (type) => lines.some(({ prices }) => Number(prices?.[type]?.of_sum));
+  const sums = moved("sum", EMPTY_SUM);
+  return sums.length > 0 && !sums.some(hasPrice) && !moved("count", 0).some(isAdded);
+}
+
 /**
  * Resolves to a map from each adjustment for new rules to the notices of those rules. `earlier` holds the ids of
  * the invoices that were issued before this one, newest first, and `read(id)` gives one.
@@ -67,8 +82,9 @@ export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
     }
   }
   const changed = new Map(epochs.map((epoch) => [epoch, changedBy(replays[epoch])]));
-  const quotes = ({ invoice, campaign, from, to }) =>
+  const quotes = ({ invoice, campaign, from, to, lines }) =>
     (found.get(invoice) ?? []).flatMap((epoch) => {
+      if (movedOnlyFreeSums(replays[epoch], lines)) return [];
       const did = changed.get(epoch)(campaign, Date.parse(from), Date.parse(to));
       return did === false ? [] : did ? notes[epoch] : `${notes[epoch]} ${UNSURE}`;
     });

@@ -4,11 +4,10 @@ import { button, byId, element, fill, foreign } from "../shared/dom.js";
 import { count, exactly, plural } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { browserStorage } from "../shared/storage.js";
-import { isAdded } from "./types.js";
+import { EMPTY_SUM, isAdded } from "./types.js";
 
 const POLL_MS = 60_000;
 const SHOWN = 3;
-const EMPTY_SUM = "0.000000";
 const FIGURES = ["impressions", "clicks"];
 
 const reason = (notice) => ["The reason given: “", foreign(notice), /[.!?]$/.test(notice) ? "” " : "”. "];

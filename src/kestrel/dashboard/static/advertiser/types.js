@@ -4,6 +4,7 @@ import { button, byId, foreign } from "../shared/dom.js";
 import { NONE, compact, count, exactly } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
 
+export const EMPTY_SUM = "0.000000";
 const BUILT_IN = { impression: "impressions", click: "clicks" };
 
 /** `valued` counts the events that are in the sum, and `summed` the windows of campaigns that have one. */

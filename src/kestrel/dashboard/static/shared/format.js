@@ -18,6 +18,14 @@ export const shortPercent = numbers({ style: "percent", maximumFractionDigits: 2
 /** Takes decimal text as well as numbers, and keeps all its digits. */
 export const moneyIn = (currency, options) => numbers({ style: "currency", currency, ...options });
 
+export const digitsOf = (amount) => amount.split(".")[1]?.length ?? 0;
+
+/** Keeps an amount's own digits, since the browser may know another minor unit for the currency. */
+export function billed(amount, currency, options) {
+  const digits = digitsOf(amount);
+  return moneyIn(currency, { minimumFractionDigits: digits, maximumFractionDigits: digits, ...options })(amount);
+}
+
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 /** Only a plain word gets a capital. A name such as `block_ips` or `n1` would no longer be that name. */
