@@ -216,6 +216,15 @@ async def test_a_partition_that_a_rebalance_took_while_it_was_paused_is_read_aga
         await poll([(first, False)], lambda seen: len(seen) == PARTITIONS)
 
 
+async def test_the_lag_is_unknown_until_the_group_has_given_the_member_its_share(brokers):
+    brokers.produce([b"{}"] * PARTITIONS)
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(120):
+        topic = await member_of(brokers, stack)
+        while (lag := await topic.lag()) is None:
+            await topic.poll(False)
+        assert lag == PARTITIONS
+
+
 async def test_the_markers_after_a_transaction_are_committed_and_so_are_no_lag(brokers):
     async with contextlib.AsyncExitStack() as stack:
         topic, end = await member_of(brokers, stack), message(27, error="the end of the partition")

@@ -7,6 +7,7 @@ import random
 import pytest
 from confluent_kafka import Message
 
+from kestrel.cli.consume import _report
 from kestrel.client.resting import advertiser_of
 from kestrel.loading import relay
 from kestrel.loading.refused import Refused
@@ -19,7 +20,7 @@ async def produce(brokers, numbers):  # noqa: F811
     await asyncio.to_thread(brokers.produce, [event(f"e{n}", "down" if n % 2 else "up") for n in numbers], partition=0)
 
 
-async def test_others_go_on_and_the_commit_waits_for_the_refused(brokers, tmp_path):  # noqa: F811
+async def test_others_go_on_and_the_commit_waits_for_the_refused(brokers, tmp_path, capsys):  # noqa: F811
     await produce(brokers, [0])
     async with relaying(brokers, tmp_path) as run:
         await until(lambda: brokers.committed() == 1)
@@ -29,6 +30,8 @@ async def test_others_go_on_and_the_commit_waits_for_the_refused(brokers, tmp_pa
             await until(lambda last=f"e{first + 19}": last in run.gateway.written)
         await asyncio.sleep(2 * relay.COMMIT_EVERY_S)
         assert (brokers.committed(), bool(run.relay.obstacle)) == (1, True)
+        await _report(run.relay._topic, run.relay, as_json=False)
+        assert "paused only for refused events, since" in capsys.readouterr().out
         assert not run.gateway.seen["e59"], "one event is enough to try a partition that refuses all"
 
         run.gateway.verdict = lambda each, _: "rejected" if each["id"] == "e59" else "saved"

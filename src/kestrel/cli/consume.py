@@ -116,7 +116,7 @@ async def _await_access(args: argparse.Namespace, stop: asyncio.Event, every_s: 
 async def _report(topic: "Topic", relay: "Relay", as_json: bool) -> None:
     totals, lag = relay.totals, await topic.lag()
     if obstacle := relay.obstacle:
-        waiting = f"paused, since {obstacle}"
+        waiting = f"paused{'' if relay.is_held_up else ' only for refused events'}, since {obstacle}"
     else:
         waiting = f"Kafka: {topic.trouble}" if topic.trouble else relay.gate.reason
     if as_json:

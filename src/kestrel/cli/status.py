@@ -42,10 +42,15 @@ def _print_summary(status: Status) -> None:
         f"The cluster is {status.state}: {summary.nodes_up} of {summary.nodes} nodes up, "
         f"{summary.partitions_available} of {summary.partitions} partitions available."
     )
-    say(
+    figures = (
         f"{summary.events_per_s:,.0f} events/s, lag {summary.lag_ms:,} ms, exact until {summary.exact_until or '?'}, "
-        f"{summary.pending_events:,} pending, {summary.missing_copies:,} missing copies."
+        f"{summary.pending_events:,} pending"
     )
+    if not any(each.leader for each in status.partitions):
+        figures = "No partition reports its traffic or lag"
+    elif not all(each.leader for each in status.partitions):
+        figures += " (without the partitions that have no leader)"
+    say(f"{figures}, {summary.missing_copies:,} missing copies.")
     buckets = [each.bucket for each in status.partitions]
     if any(each.objects or each.waiting for each in buckets):
         say(
@@ -80,6 +85,11 @@ def _subjects(problems: list[Problem]) -> str:
     return "; ".join(each.subject for each in problems)
 
 
+def _reported(leader: str | None, *figures: int) -> list[int | str]:
+    """The answer has 0 for a figure that nobody has reported."""
+    return [figure if leader else "?" for figure in figures]
+
+
 def _print_partitions(status: Status) -> None:
     say()
     print_table(
@@ -101,12 +111,9 @@ def _print_partitions(status: Status) -> None:
                 each.state,
                 ", ".join(f"{replica.node} {replica.state}" for replica in each.replicas),
                 each.logs,
-                round(each.events_per_s),
-                each.lag_ms,
+                *_reported(each.leader, round(each.events_per_s), each.lag_ms),
                 each.exact_until or "?",
-                each.pending_events,
-                each.epoch,
-                each.file_bytes // MIB,
+                *_reported(each.leader, each.pending_events, each.epoch, each.file_bytes // MIB),
             )
             for each in status.partitions
         ),

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from confluent_kafka import (
@@ -96,13 +97,17 @@ class Topic:
             settings.setdefault("session.timeout.ms", "10000")
         try:
             self._consumer = Consumer({**settings, "error_cb": self._note})
-            self._consumer.subscribe([name], on_assign=self._reassigned, on_revoke=self._reassigned)
+            self._consumer.subscribe(
+                [name], on_assign=partial(self._reassigned, True), on_revoke=partial(self._reassigned, False)
+            )
             # A broker answers a connection's requests in order, and holds an empty fetch for half a second. So
             # questions go through a second client, which never joins the group.
             self._observer = Consumer(settings)
         except KafkaException as error:
             raise Invalid(f"Kafka's client refuses its settings: {error.args[0].str()}") from None
-        self._assigned: list[Partition] = []
+        self._assigned: list[Partition] | None = None
+        """None until the group has said which are this member's, and again while a rebalance has taken them all."""
+        self._has_share = False
         self._paused: bool | None = None
         """What the assigned partitions were last told. None after a rebalance."""
         self._expected: dict[Partition, int] = {}
@@ -123,8 +128,9 @@ class Topic:
 
     async def lag(self) -> int | None:
         """How many offsets of this member's partitions lie past the committed ones, if the brokers say."""
-        with suppress(KafkaException):
-            return await _call(self._asking, self._lag, self._assigned)
+        if (assigned := self._assigned) is not None:
+            with suppress(KafkaException):
+                return await _call(self._asking, self._lag, assigned)
         return None
 
     async def find_deleted(self) -> list[tuple[Partition, range]] | None:
@@ -154,9 +160,9 @@ class Topic:
         if error.code() != KafkaError._ALL_BROKERS_DOWN or not self.trouble:  # That one follows, and hides, its cause.
             self.trouble = error.str()
 
-    def _reassigned(self, _: Consumer, partitions: list[TopicPartition]) -> None:
+    def _reassigned(self, has_share: bool, _: Consumer, partitions: list[TopicPartition]) -> None:
         """librdkafka remembers a pause through rebalances, also of a partition that another member had meanwhile."""
-        self._paused = None
+        self._paused, self._has_share = None, has_share
         for each in partitions:
             self._expected.pop(_key(each), None)
 
@@ -164,7 +170,7 @@ class Topic:
         if paused is not self._paused:
             self._paused, assignment = paused, self._consumer.assignment()
             (self._consumer.pause if paused else self._consumer.resume)(assignment)
-            self._assigned = list(map(_key, assignment))
+            self._assigned = list(map(_key, assignment)) if assignment or self._has_share else None
         arrived: dict[tuple[Any, Any], list[Message]] = defaultdict(list)
         stopped: set[tuple[Any, Any]] = set()
         for message in self._consumer.consume(BATCH_MESSAGES, POLL_S):

@@ -177,6 +177,11 @@ class Relay:
         is_held_up = self._lacks_fields or self._refused or any(parcel.obstacle for parcel in self._sending)
         return self._obstacle if is_held_up else ""
 
+    @property
+    def is_held_up(self) -> bool:
+        """Whether events that the cluster has not refused must wait too."""
+        return self.paused or self._lacks_fields or any(each.obstacle and not each.answered for each in self._sending)
+
     def _is_idle(self) -> bool:
         return not (self._piles or self._sending or self._refused)
 
