@@ -34,3 +34,14 @@ A leader gives up on such a rule 8 s later in each try.
 ## Since 0.5.0
 
 A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).
+
+## Still open: a starting node calls the rule outside the sandbox
+
+`tests/known_bugs/test_263_rule_called_without_a_limit.py` shows it. Two small fixes were weighed by reading, and neither was built:
+
+- **Drop the call on the bare event.** It is how a node learns that the rule fails on its machine alone, as when a file is missing. Events on which a
+  rule raises pass it, so that node would count wrongly instead of standing aside.
+- **Make the call in a thread or a child.** The node would still call the rule in its own process on the open events of its log, which were screened
+  before the rule came to hang. A thread also can't contain a call that holds the GIL or ends the process.
+
+A fix must take every call of a rule out of the node's process, or log the verdicts.
