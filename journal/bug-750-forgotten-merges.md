@@ -6,7 +6,7 @@
 The merged archives had every record, but went to `salvage/`. [Bug 502's fix](bug-502-status-named-too-late-a-time.md) allowed for a forgotten step, and not for a forgotten merge.
 Any file that lies apart from the log's own replicas can go that way: those of stripes, of history nodes and of the bucket.
 
-**Fix.** A leader whose log has accepted a loss has absent archives written again from the unlisted ones (`slowpath/salvaging.py`). A record keeps its position through merges.
+**Fix.** A leader whose log has accepted a loss has absent archives written again from the unlisted ones in `salvage/` and the bucket (`slowpath/salvaging.py`). A record keeps its position through merges.
 So it takes the records of the lost files' share, minutes and positions that no listed archive holds, and publishes them only if their number is exactly right. Blocks are then rebuilt as ever.
 
 | Rejected, on paper | Why |
@@ -21,3 +21,4 @@ So it takes the records of the lost files' share, minutes and positions that no 
 or if lost archives of overlapping shares interleave. The files then stay absent, and status names them as before.
 
 **Test.** Both cases of `tests/simulator/fleet/test_forgotten_merges.py` fail without the fix. They compare every column of every record.
+`tests/slowpath/test_carving.py` covers the bucket, and records that are missing or listed elsewhere.

@@ -1,4 +1,4 @@
-"""Writes lost archives again from the merged ones in `salvage/`. A record keeps its position through every merge."""
+"""Writes lost archives again from merged ones that no log lists. Merging keeps each record's position."""
 
 import contextlib
 from collections.abc import Iterator, Sequence
@@ -14,18 +14,21 @@ from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 from kestrel.slowpath.compaction import REWRITE_BYTES, rewrite_records
 from kestrel.storage.salvage import salvaged_archives
-from kestrel.storage.store import FileStore, partition_of_file
+from kestrel.storage.store import FileStore, MissingFiles, Source, partition_of_file
 from kestrel.timeline.files import FileRef
 
 _Piece = tuple[Part, Integers]
 
 
-def carve(store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], salt: bytes) -> tuple[FileRef, ...]:
+def carve(
+    store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], strays: Sequence[FileRef], salt: bytes
+) -> tuple[FileRef, ...]:
     """New archives with the records of the lost ones, which have one share. Empty unless just as many are found.
 
     `others` are the listed archives that may hold further records of the same minutes and positions.
+    It searches this node's `salvage/`, and the `strays` in the bucket.
     """
-    pieces = list(_find(store, lost, others))
+    pieces = list(_find(store, lost, others, strays))
     if sum(len(rows) for _, rows in pieces) != sum(file.rows for file in lost):
         return ()
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
@@ -40,9 +43,12 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
     return one.start < other.end and other.start < one.end and one.first <= other.last and other.first <= one.last
 
 
-def _find(store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef]) -> Iterator[_Piece]:
+def _find(
+    store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], strays: Sequence[FileRef]
+) -> Iterator[_Piece]:
     """Several salvaged archives may hold a record. It is taken from the first."""
-    parts = [part for part in _salvaged(store, lost) if any(meet(part.group, file) for file in lost)]
+    sources = [*salvaged_archives(store, partition_of_file(lost[0].name)), *store.sources(strays)]
+    parts = [part for part in _parts(sources) if any(meet(part.group, file) for file in lost)]
     listed = Selection().parts(store, others) if parts else []
     for number, part in enumerate(parts):
         reading, keep = Reading(part), np.zeros(part.group.rows, np.bool_)
@@ -59,9 +65,9 @@ def _find(store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef]) 
             yield part, keep.nonzero()[0]
 
 
-def _salvaged(store: FileStore, lost: Sequence[FileRef]) -> Iterator[Part]:
-    for path in salvaged_archives(store, partition_of_file(lost[0].name)):
-        with contextlib.suppress(Damaged):  # Its job may never have finished it.
+def _parts(sources: Sequence[Source]) -> Iterator[Part]:
+    for path in sources:
+        with contextlib.suppress(Damaged, MissingFiles):  # Its job may never have finished it.
             yield from (Part(path, number, group) for number, group in enumerate(groups_of(path)))
 
 

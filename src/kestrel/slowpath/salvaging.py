@@ -1,8 +1,9 @@
 """A log that has lost records may list archives which those records had merged. Their holders have deleted them.
 
-The merged archives are then in the holders' `salvage/`, so the leader has the listed ones written again from there.
+The merged archives are then in `salvage/` or the bucket, so the leader has the listed ones written again from them.
 """
 
+import contextlib
 import logging
 from collections.abc import Iterable
 from functools import partial
@@ -19,6 +20,7 @@ from kestrel.partition.partition import Partition
 from kestrel.slowpath.carving import carve, meet
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.unpublished import Unpublished
+from kestrel.storage.bucket import Bucket, BucketTrouble
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.topics import topic
@@ -38,6 +40,7 @@ class Carve(Struct, frozen=True):
 
     lost: list[FileRef]
     others: list[FileRef]
+    strays: list[FileRef]
     salt: bytes
     replicas: tuple[str, ...]
 
@@ -47,7 +50,7 @@ def install(node: Host) -> None:
 
 
 async def _carve(node: Host, request: Carve) -> tuple[FileRef, ...]:
-    files = await node.workers.run("compact", carve, request.lost, request.others, request.salt)
+    files = await node.workers.run("compact", carve, request.lost, request.others, request.strays, request.salt)
     return tuple(await node.files.spread_or_delete(list(files), request.replicas, Urgency.REPAIR))
 
 
@@ -70,9 +73,21 @@ class Salvager:
         self._pause_s = min(2 * self._pause_s, PAUSE_S[1]) if lost == self._sought else PAUSE_S[0]
         self._sought = lost
         try:
-            return any([await _replace(node, partition, group) for group in _tangled(lost)])
+            strays = await _strays(node, partition) if lost else []
+            return any([await _replace(node, partition, group, strays) for group in _tangled(lost)])
         finally:
             self._due_at = node.now().monotonic + self._pause_s
+
+
+async def _strays(node: Host, partition: Partition) -> list[FileRef]:
+    """The bucket's archives that the log doesn't list. A bucket that fails holds up no search of the disks."""
+    replicator = node.files.replicators.get(partition.number)
+    with contextlib.suppress(BucketTrouble):
+        if replicator and (url := replicator.objects.url):
+            sizes = await Bucket(url).sizes(str(partition.number))
+            names = [name for name in sizes if name.endswith(".parquet") and name not in partition.timeline.files]
+            return [FileRef(name, "archive", sizes[name], b"", 0, 0, 0, bucket=url) for name in names if sizes[name]]
+    return []
 
 
 def _tangled(archives: Iterable[FileRef]) -> list[list[FileRef]]:
@@ -84,13 +99,13 @@ def _tangled(archives: Iterable[FileRef]) -> list[list[FileRef]]:
     return sorted(groups, key=lambda group: group[0].share is None)
 
 
-async def _replace(node: Host, partition: Partition, lost: list[FileRef]) -> bool:
+async def _replace(node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
     """Their absences then end as if copies had been put back."""
     timeline, route = partition.timeline, partition.replica.route
     near = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
     near = [each for each in near if overlap(each.share, lost[0].share) and any(meet(each, file) for file in lost)]
     others = [each for each in near if each.name not in timeline.absent or timeline.absent[each.name].found]
-    request = Carve(lost, others, timeline.settings.salt, route.nodes)
+    request = Carve(lost, others, strays, timeline.settings.salt, route.nodes)
     holders = [name for file in lost for name in file.holders]
     timeout_s = _TIMEOUT_S + sum(file.size for file in lost) / _SLOWEST_BYTES_PER_S
     for name in dict.fromkeys(holders + [name for each in node.view.routes.values() for name in each.nodes]):
