@@ -135,7 +135,8 @@ def test_a_partition_that_lost_two_disks_waits_until_an_operator_trusts_the_thir
 
     def advice():
         status = cluster.status()
-        return status["state"] == "unavailable" and next(p for p in status["problems"] if p["subject"] == "partition 0")
+        waits = status["state"] == status["partitions"][0]["state"] == "unavailable"
+        return waits and next(p for p in status["problems"] if p["subject"] == "partition 0")
 
     assert "trust-disks 0" in wait_until(advice)["action"]
     cluster.add_node()

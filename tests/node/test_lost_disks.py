@@ -31,11 +31,11 @@ def read(cluster):
 
 
 def advice(cluster, words):
-    """All that status says about the partition and any stripes, until it says these words."""
+    """All that status says about the partition, until it says these words."""
     said = set()
 
     def says_them():
-        problems = [each for each in cluster.status()["problems"] if each["subject"].partition(",")[0] == "partition 0"]
+        problems = [each for each in cluster.status()["problems"] if each["subject"] == "partition 0"]
         said.update(f"{each['what']} {each['action']}" for each in problems)
         return any(words in each for each in said)
 
