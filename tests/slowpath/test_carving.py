@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.settings import END_OF_TIME
-from kestrel.slowpath.carving import carve
+from kestrel.slowpath.carving import Search, carve
 from kestrel.slowpath.compaction import Job, compact
 from kestrel.storage.salvage import salvage
 from tests.slowpath.world import MIDNIGHT, World, event
@@ -37,7 +37,18 @@ def test_it_takes_exactly_the_lost_records(tmp_path, s3, place):
     store.path(torn.name).write_bytes(store.path(torn.name).read_bytes()[:-20])
     leave_behind(torn)
     leave_behind(merged(first, second, forgotten))
-    assert carve(store, [lost], [second], strays, b"") == ()
+    assert carve(store, Search([lost], [second], strays=strays)) == ()
     leave_behind(merged(first, second, third, forgotten))
-    assert rows(*carve(store, [lost], [second], strays, b"")) == rows(lost)
+    assert rows(*carve(store, Search([lost], [second], strays=strays))) == rows(lost)
     assert any(row["duplicate"] for row in rows(lost))
+
+
+def test_records_that_were_given_up_never_pass_for_lost_ones(tmp_path):
+    world = World(tmp_path / "files")
+    for names in ["before"], ["given up", "this too"], ["after"]:
+        world.send(*(event(name, MIDNIGHT) for name in names))
+        world.step()
+    before, given_up, after = world.files("archive")
+    lost = compact(world.store, Job((before, after), 0, END_OF_TIME)).added[0]
+    salvage(world.store, 0, 1, [given_up.name])
+    assert carve(world.store, Search([lost], given_up=[(before.last, after.first)])) == ()

@@ -4,12 +4,13 @@ import contextlib
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.archive.parquet import Group, groups_of
 from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.series import Integers
-from kestrel.counting.routing import share_indexes
+from kestrel.counting.routing import are_in_share
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 from kestrel.slowpath.compaction import REWRITE_BYTES, rewrite_records
@@ -20,15 +21,21 @@ from kestrel.timeline.files import FileRef
 _Piece = tuple[Part, Integers]
 
 
-def carve(
-    store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], strays: Sequence[FileRef], salt: bytes
-) -> tuple[FileRef, ...]:
-    """New archives with the records of the lost ones, which have one share. Empty unless just as many are found.
+class Search(Struct, frozen=True):
+    lost: list[FileRef]
+    """Archives of one share."""
+    others: list[FileRef] = []
+    """The listed archives that may hold further records of the same minutes and positions."""
+    given_up: list[tuple[int, int]] = []
+    """As `Timeline.lost`. An archive that was merged after an accepted loss spans those positions."""
+    strays: list[FileRef] = []
+    """The unlisted archives in the bucket. They are searched beside this node's `salvage/`."""
+    salt: bytes = b""
 
-    `others` are the listed archives that may hold further records of the same minutes and positions.
-    It searches this node's `salvage/`, and the `strays` in the bucket.
-    """
-    pieces = list(_find(store, lost, others, strays))
+
+def carve(store: FileStore, search: Search) -> tuple[FileRef, ...]:
+    """New archives with the lost ones' records. It takes no record that they lacked, so the right number means all."""
+    lost, salt, pieces = search.lost, search.salt, list(_find(store, search))
     if sum(len(rows) for _, rows in pieces) != sum(file.rows for file in lost):
         return ()
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
@@ -43,21 +50,20 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
     return one.start < other.end and other.start < one.end and one.first <= other.last and other.first <= one.last
 
 
-def _find(
-    store: FileStore, lost: Sequence[FileRef], others: Sequence[FileRef], strays: Sequence[FileRef]
-) -> Iterator[_Piece]:
+def _find(store: FileStore, search: Search) -> Iterator[_Piece]:
     """Several salvaged archives may hold a record. It is taken from the first."""
-    sources = [*salvaged_archives(store, partition_of_file(lost[0].name)), *store.sources(strays)]
+    lost, share = search.lost, search.lost[0].share
+    sources = [*salvaged_archives(store, partition_of_file(lost[0].name)), *store.sources(search.strays)]
     parts = [part for part in _parts(sources) if any(meet(part.group, file) for file in lost)]
-    listed = Selection().parts(store, others) if parts else []
+    parts = [part for part in parts if not share or are_in_share(Reading(part).events(), share)]  # No merge mixes them.
+    listed = Selection().parts(store, search.others) if parts else []
     for number, part in enumerate(parts):
         reading, keep = Reading(part), np.zeros(part.group.rows, np.bool_)
         position, minute = _positions(part), reading.stored("time").to_numpy() // MINUTE_MS
         for file in (file for file in lost if meet(part.group, file)):
             keep |= (file.first <= position) & (position <= file.last) & (file.start <= minute) & (minute < file.end)
-        if share := lost[0].share:
-            events = reading.events()
-            keep &= ~events.click & (share_indexes(events.text("id"), share[1]) == share[0])
+        for after, before in search.given_up:
+            keep &= (position <= after) | (before <= position)
         for other in (*listed, *parts[:number]):
             if other.path != part.path and meet(other.group, part.group) and keep.any():
                 keep &= ~np.isin(position, _positions(other))

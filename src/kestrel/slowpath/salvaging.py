@@ -17,12 +17,13 @@ from kestrel.errors import KestrelError
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.partition import Partition
-from kestrel.slowpath.carving import carve, meet
+from kestrel.slowpath.carving import Search, carve, meet
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.storage.bucket import Bucket, BucketTrouble
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
+from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
 logger = logging.getLogger(__name__)
@@ -38,10 +39,7 @@ _TIMEOUT_S, _SLOWEST_BYTES_PER_S = 60.0, MIB // 4
 class Carve(Struct, frozen=True):
     """Answered with the new files and their holders, or with none."""
 
-    lost: list[FileRef]
-    others: list[FileRef]
-    strays: list[FileRef]
-    salt: bytes
+    search: Search
     replicas: tuple[str, ...]
 
 
@@ -50,7 +48,7 @@ def install(node: Host) -> None:
 
 
 async def _carve(node: Host, request: Carve) -> tuple[FileRef, ...]:
-    files = await node.workers.run("compact", carve, request.lost, request.others, request.strays, request.salt)
+    files = await node.workers.run("compact", carve, request.search)
     return tuple(await node.files.spread_or_delete(list(files), request.replicas, Urgency.REPAIR))
 
 
@@ -99,13 +97,30 @@ def _tangled(archives: Iterable[FileRef]) -> list[list[FileRef]]:
     return sorted(groups, key=lambda group: group[0].share is None)
 
 
+def _search_for(timeline: Timeline, lost: list[FileRef], strays: list[FileRef]) -> Search | None:
+    """None while another unreadable archive's records could pass for theirs."""
+
+    def is_near(other: FileRef) -> bool:
+        return other.kind == "archive" and overlap(other.share, share) and any(meet(other, file) for file in lost)
+
+    share, names = lost[0].share, {file.name for file in lost}
+    absent = [each for each in timeline.absent.values() if each.accepted or not each.found]
+    for each in absent:
+        may_pass = each.accepted or (each.file.name in timeline.files and (each.file.share or not share))
+        if may_pass and is_near(each.file) and each.file.name not in names:
+            return None
+    names.update(each.file.name for each in absent)
+    listed = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
+    others = [each for each in listed if is_near(each) and each.name not in names]
+    return Search(lost, others, list(timeline.lost), strays, timeline.settings.salt)
+
+
 async def _replace(node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
     """Their absences then end as if copies had been put back."""
-    timeline, route = partition.timeline, partition.replica.route
-    near = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
-    near = [each for each in near if overlap(each.share, lost[0].share) and any(meet(each, file) for file in lost)]
-    others = [each for each in near if each.name not in timeline.absent or timeline.absent[each.name].found]
-    request = Carve(lost, others, strays, timeline.settings.salt, route.nodes)
+    route = partition.replica.route
+    if (search := _search_for(partition.timeline, lost, strays)) is None:
+        return False
+    request = Carve(search, route.nodes)
     holders = [name for file in lost for name in file.holders]
     timeout_s = _TIMEOUT_S + sum(file.size for file in lost) / _SLOWEST_BYTES_PER_S
     for name in dict.fromkeys(holders + [name for each in node.view.routes.values() for name in each.nodes]):
