@@ -1,5 +1,6 @@
 """Every overload ends and light senders are served meanwhile. Each planted bug must break that."""
 
+from random import Random
 from unittest.mock import patch
 
 import pytest
@@ -26,9 +27,9 @@ def a_queue_in_order_of_arrival():
 
 
 def a_queue_that_ranks_requests_by_chance():
-    add = FairQueue.add
+    add, chance = FairQueue.add, Random(0)
     return patch.object(
-        FairQueue, "add", lambda q, item, cost, now, *_: add(q, item, 1 + id(item) % 997, now, id(item))
+        FairQueue, "add", lambda q, item, cost, now, *_: add(q, item, chance.randint(1, 997), now, chance.random())
     )
 
 
