@@ -60,3 +60,38 @@ Most left a real timer of the product running beside a scripted peer. Longer lim
   the stalled one is right. Only the stalled node has that limit now.
 - `test_an_undo_holds_through_a_takeover_at[Switch-cut]` failed once a new duty had shifted the simulator's draws. It saw the switch
   on the old leader, and then read the new leader's timeline, which had it 50 ms later. It now waits on the timelines that it reads.
+
+## A second search, before 0.6.0
+
+CI failed the paced worker's test again, with 26 MiB. All the causes below are in tests, and none in the product.
+
+| Test | Cause | How it was shown | Now |
+|---|---|---|---|
+| A paced worker's reads | The pacer looks every 50 to 100 ms, and charges afterwards. A *fast* machine reads more than the limit between two looks. The two earlier repairs had both assumed a slow one. | 7 failures in 10 with a bucket that answers from memory | The bucket serves 1 MiB for each tick of a virtual clock. 30 of 30 pass with that bucket. Uncharged, the worker reads 43 MiB. |
+| The order of pipelined requests | It sent 6 MB before it read any answer, and those to junk have 569 kB each. Unless the kernel had grown its buffer, both sides blocked until the server dropped the client. | Once by itself, and then with receive buffers fixed at 128 KiB | It reads while it sends. |
+| A refusal under TLS | A body of 110 kB could arrive in one read, which leaves nothing to refuse. | 12 failures in 150 with pauses | Its last byte waits for the refusal. |
+| A lost receipt | Each `put` to a disk queue yields, so four events could get two receipts. | One aimed pause | They are offered together. |
+| Rules that sleep for 0.6 s | A sandbox counts only the sleep that it sees, so it missed the limit of 0.25 s after a pause of its own. | One aimed pause | They sleep until it has seen 0.6 s. |
+
+Three sources of chance were common to many tests:
+
+- **A seed no longer fixed a simulation.** The product had begun to draw from `random` and `secrets`, and to read the real clock
+  when it serves reads. Whole nodes also walk through sets of names. All of that is now seeded or virtual, and pytest's workers
+  share one hash seed. Of 614 tests on a virtual loop that were run twice, 613 set the same timers. The other ranked requests
+  by their addresses, and is seeded now. The cost is that a repeated run explores nothing new: that takes other seeds,
+  or `PYTHONHASHSEED`. One run before the change, with random seeds, passed all 619 simulator tests.
+- Every test begins with `random` seeded by its name.
+- A full garbage collection took 0.32 s once all tests were collected, and stopped whichever test was running. Those objects are now frozen.
+
+Throw-away plugins did the following. Aimed pauses found four of the five, and the first pass of random pauses found none.
+
+| Disturbance | Tests |
+|---|---|
+| Each process, or half its threads, paused for 20 to 400 ms at random | About 5,400 once. Up to 26 runs of 940 short ones, with pauses of up to 150 ms. |
+| Up to nine more runs, each with one pause of 450 ms aimed at a line that reads a clock or sleeps | Those of about 5,400 that have such a line |
+| Threads switched every 10 µs, with small socket buffers or with pauses | 1,087 and 409 |
+
+Three kinds of failure were the plugins' own. A sandbox takes a child that `ptrace` holds for a stopped one. A repeated test
+met its last run's look-ups of names. And with midnight moved into a test, `time.time` disagreed with a file's date.
+
+Nothing here makes a machine faster, so a test that fails only on a fast one can still be found only by reading.
