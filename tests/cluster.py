@@ -23,7 +23,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -164,6 +164,20 @@ class Cluster:
     def close(self) -> None:
         self.stop()
         self._ports.release()
+
+    @contextlib.contextmanager
+    def standing_still(self) -> Iterator[None]:
+        """For harming several copies at one moment. A node could otherwise repair the first from the last."""
+        awake = []
+        for index in range(len(self.nodes)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if (process := self._process(index)).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_STOPPED):
+                    awake.append(process)
+        with contextlib.ExitStack() as afterwards:
+            for process in awake:
+                process.suspend()
+                afterwards.callback(process.resume)
+            yield
 
     def logs(self, lines: int = 60) -> str:
         return "\n".join(

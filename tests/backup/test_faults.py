@@ -130,8 +130,9 @@ def test_files_that_go_away_or_rot_during_a_backup(start_cluster, tmp_path):
     name = max(ok(cluster.get("/v1/files"))["files"], key=lambda file: file["from"])["name"]
     wait_until(lambda: len(listed()[name]) == 3, "three holders")
     good = copies(name)[0].read_bytes()
-    for path in copies(name):
-        flip(path, 100)
+    with cluster.standing_still():
+        for path in copies(name):
+            flip(path, 100)
     with meddling(cluster, lambda _: None) as (client, wait), pytest.raises(Unavailable, match=name):
         wait(Backup(client, folder).take())
     assert folder.read() == before

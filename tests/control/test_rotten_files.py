@@ -12,6 +12,7 @@ from tests.cluster import event, wait_until
 from tests.control.test_safe_to_go_on import EVENTS, problems, readable, replace_disk, save_old_events, settles
 from tests.known_bugs.clusters import counted
 from tests.serving.reading import save, this_minute
+from tests.storage.test_lost_files import delete_everywhere
 
 
 def copies(cluster, nodes="012"):
@@ -40,8 +41,7 @@ def test_a_lost_archive_that_is_put_back_is_used(start_cluster, how):
     settles(cluster)
     target = copies(cluster, "0")[0]
     data, name = target.read_bytes(), f"0/{target.name}"
-    for path in cluster.dir.glob(f"n*/files/{name}"):
-        path.unlink()
+    delete_everywhere(cluster, name)
     wait_until(lambda: f"no copy of {name}" in problems(cluster), "status to name the file", 120)
     if how == "slowly":
         for size in range(0, len(data), piece := len(data) // 600 + 1):
@@ -61,8 +61,7 @@ def test_a_loss_is_not_accepted_while_a_copy_has_paused(start_cluster, then):
     settles(cluster)
     target = copies(cluster, "0")[0]
     data, name = target.read_bytes(), f"0/{target.name}"
-    for path in cluster.dir.glob(f"n*/files/{name}"):
-        path.unlink()
+    delete_everywhere(cluster, name)
     wait_until(lambda: f"no copy of {name}" in problems(cluster), "status to name the file", 120)
     (part := target.with_name(f"{target.name}.damaged")).write_bytes(data[: len(data) // 2])
     os.utime(part, (time.time() - 12,) * 2)

@@ -15,6 +15,7 @@ from kestrel.times import format_minute, parse_minute
 from tests.backup.story import refusal
 from tests.cluster import Cluster, Reply, wait_until
 from tests.measures.model import ADDED, Event, Json, Model, as_lines, counts_of, decimal, draw
+from tests.storage.test_lost_files import delete_everywhere
 
 DAY = 1440
 FLAGS = "--partitions", "1", "--lateness", "1s", "--ahead", "1s", "--retention", "200d"
@@ -75,8 +76,7 @@ class Network:
 
     def lose(self, names: set[str], minute: int) -> None:
         for name in names:
-            for path in self.cluster.dir.glob(f"n*/files/{name}"):
-                path.unlink()
+            delete_everywhere(self.cluster, name)
 
         def are_named() -> bool:
             self.cluster.get("/v1/counts", span(minute) | {"view": "geo"})

@@ -37,8 +37,10 @@ def names(cluster: Cluster, suffix: str) -> set[str]:
 
 
 def delete_everywhere(cluster: Cluster, name: str) -> None:
-    for path in cluster.dir.glob(f"n*/files/{name}"):
-        path.unlink()
+    paths = list(cluster.dir.glob(f"n*/files/{name}"))
+    with cluster.standing_still():
+        for path in paths:
+            path.unlink()
 
 
 def test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up(start_cluster, tmp_path):
