@@ -1,7 +1,7 @@
 """Decides whether the cluster takes a claim, and what it then stores. Pure."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -59,12 +59,8 @@ def changes_for(
     if level >= 6 and not claim.frees:
         grown = {name: source for name, source in changed.items() if name in known}
         _check_growth({name: _during(each, claim.new_times.get(name)) for name, each in grown.items()}, known, claim)
-        for name, source in grown.items():
-            apart = (other for other in claim.apart_from if other in known and other not in claim.sources)
-            met = (
-                each for each in apart if not _may_overlap(name, each, known) and _overlapping([source], [known[each]])
-            )
-            changed[name] = replace(source, grew_into=tuple(sorted({*source.grew_into, *met})))
+    if level >= 6:
+        changed |= _with_overlaps({name: each for name, each in changed.items() if name in known}, known, claim)
     changed |= shared
     values = {name: encode(source) for name, source in changed.items()}
     return values | _room(known | changed, {**stored, **values}, oldest, claim)
@@ -116,32 +112,47 @@ def _during(source: Source, times: tuple[int, int] | None) -> Source:
 def _may_overlap(name: str, other: str, known: dict[str, Source]) -> bool:
     """Whether the two surely overlap already, as files of one command do. A widened span proves nothing."""
     ours, theirs = known[name], known[other]
-    is_by_leave = other in ours.grew_into or name in theirs.grew_into
-    return bool(ours.spans and theirs.spans and not is_by_leave and _overlapping([ours], [theirs]))
+    is_undeclared = other in ours.grew_into or name in theirs.grew_into
+    return bool(ours.spans and theirs.spans and not is_undeclared and _overlapping([ours], [theirs]))
 
 
 def _check_growth(grown: dict[str, Source], known: dict[str, Source], claim: Claim) -> None:
     """`grown` spans only the new rows. Sources of different salts, or of one command, were declared to differ."""
+    for name, other in _undeclared(grown, known.keys() - claim.sources.keys() - {*claim.apart_from}, known):
+        raise Conflict(
+            f"the source {name!r} has grown to overlap the source {other!r} in time, for an advertiser "
+            "that both may have. If that source's rows were appended to it, remove them. If the two hold different "
+            f"events, pass --apart-from {other!r}"
+        )
 
-    def check(ours: list[str], theirs: list[str]) -> None:
-        if not (theirs and _overlapping([grown[name] for name in ours], [known[name] for name in theirs])):
+
+def _with_overlaps(grown: dict[str, Source], known: dict[str, Source], claim: Claim) -> dict[str, Source]:
+    """Notes each overlap that `_may_overlap` would otherwise take for one that came about in one command."""
+    rivals = {name for name, source in known.items() if source.spans and name not in claim.sources}
+    met = {name: {*source.grew_into} for name, source in grown.items()}
+    for name, other in _undeclared({name: each for name, each in grown.items() if each.spans}, rivals, known):
+        met[name].add(other)
+    return {name: replace(each, grew_into=tuple(sorted(met[name] & known.keys()))) for name, each in grown.items()}
+
+
+def _undeclared(sources: dict[str, Source], rivals: set[str], known: dict[str, Source]) -> Iterator[tuple[str, str]]:
+    """Each of these sources with each rival of its salt that it overlaps, unless the two may overlap."""
+
+    def pairs(ours: list[str], theirs: list[str]) -> Iterator[tuple[str, str]]:
+        if not (theirs and _overlapping([sources[name] for name in ours], [known[name] for name in theirs])):
             return
         if len(ours) > len(theirs):
             for half in ours[::2], ours[1::2]:
-                check(half, theirs)
+                yield from pairs(half, theirs)
         elif len(theirs) > 1:
             for half in theirs[::2], theirs[1::2]:
-                check(ours, half)
+                yield from pairs(ours, half)
         elif not _may_overlap(ours[0], theirs[0], known):
-            raise Conflict(
-                f"the source {ours[0]!r} has grown to overlap the source {theirs[0]!r} in time, for an advertiser "
-                "that both may have. If that source's rows were appended to it, remove them. If the two hold different "
-                f"events, pass --apart-from {theirs[0]!r}"
-            )
+            yield ours[0], theirs[0]
 
-    rivals = sorted(known.keys() - claim.sources.keys() - {*claim.apart_from})
-    for salt in {source.fingerprint.salt for source in grown.values()}:
-        check(*([name for name in names if known[name].fingerprint.salt == salt] for names in (grown, rivals)))
+    sides = sources, sorted(rivals)
+    for salt in {source.fingerprint.salt for source in sources.values()}:
+        yield from pairs(*([name for name in names if known[name].fingerprint.salt == salt] for names in sides))
 
 
 def _check_upgrade(added: dict[str, Source], upgraded: int) -> None:

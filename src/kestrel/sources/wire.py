@@ -111,7 +111,7 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True):
     """An array of `SPAN`. If it is empty, the span from `first` to `last` stands for every advertiser."""
     format: Literal[1] = 1
     grew_into: Annotated[tuple[str, ...], levels.NEW] = ()
-    """The sources that it overlaps only by leave of `apart_from`. That covered no later rows. The cluster sets this."""
+    """The sources that it has grown into or past, which its later rows must still avoid. The cluster sets this."""
     sole_run: Annotated[Digest, levels.NEW] = b""
     """And this: the import that made this version, until another claims it too and so may send its new rows."""
 
