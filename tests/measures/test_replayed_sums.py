@@ -4,9 +4,13 @@ import pytest
 
 from kestrel.billing.late import blocks_all_of
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.timeline.absences import inside
+from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_time
 from tests.dashboard.pages import HOUR, QUICK, events, minutes_ago, save, set_rates
 from tests.known_bugs.clusters import order
+from tests.measures import test_history
+from tests.measures.test_history import START, Story
 
 BY_SUM = {"impression": {"of_sum": "1"}}
 
@@ -28,11 +32,11 @@ def test_a_replay_beside_a_late_event_is_a_cause_if_it_sums_another_field(start_
     assert invoice(cluster, start + HOUR).json()["adjustments"][0]["causes"] == causes
 
 
-def check_asks_once(cluster, start, missing, causes):
+def check_asks_once(cluster, start, missing, causes, amount="0.00"):
     refusal = invoice(cluster, start + HOUR)
     assert (refusal.status, b"have no value: %d " % missing in refusal.body) == (409, True)
     issued = invoice(cluster, start + HOUR, accept_missing=True).json()
-    assert [(each["amount"], each["causes"]) for each in issued["adjustments"]] == [("0.00", causes)]
+    assert [(each["amount"], each["causes"]) for each in issued["adjustments"]] == [(amount, causes)]
     assert cluster.post(f"/v1/invoices/{issued['id']}/verify").json()["ok"]
     assert cluster.cli("invoice", "evidence", issued["id"], "-o", str(cluster.dir / "records.csv")).returncode == 0
     assert invoice(cluster, start + 2 * HOUR).json()["adjustments"] == []
@@ -62,7 +66,20 @@ def test_stricter_rules_that_change_no_count_keep_the_consent_and_other_rules_do
     check_asks_once(cluster, start + HOUR, 4, ["epoch"])
 
 
-def test_a_price_that_moves_to_as_many_other_events_without_a_value_asks(start_cluster):
+def test_other_rules_ask_also_beside_a_new_price_for_another_type(start_cluster):
+    cluster, start = start_cluster(*QUICK), minutes_ago(600)
+    set_rates(cluster, "a", prices=BY_SUM, cpc="1")
+    save(cluster, events(4, "a", time=start, publisher="bots") + events(4, "a", time=start, publisher="news"))
+    save(cluster, events(1, "a", time=start, type="click"))
+    order(cluster, rules={"block_publishers": ["bots"]}, replay_from=start)
+    assert invoice(cluster, start, accept_missing=True).status == 200
+    order(cluster, rules={"block_publishers": ["news"]}, replay_from=start)
+    set_rates(cluster, "a", prices=BY_SUM, cpc="2", **{"from": format_time(start)})
+    check_asks_once(cluster, start, 4, ["epoch", "rates"], "1.00")
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_a_price_that_moves_to_as_many_other_events_without_a_value_asks(start_cluster, late):
     cluster, start = start_cluster(*QUICK), minutes_ago(600)
     halves = [{"from": format_time(each)} for each in (start, start + HOUR // 2)]
     set_rates(cluster, "a", prices=BY_SUM, **halves[0])
@@ -71,7 +88,26 @@ def test_a_price_that_moves_to_as_many_other_events_without_a_value_asks(start_c
     assert invoice(cluster, start, accept_missing=True).status == 200
     set_rates(cluster, "a", **halves[0])
     set_rates(cluster, "a", prices=BY_SUM, **halves[1])
-    check_asks_once(cluster, start, 4, ["rates"])
+    if late:
+        save(cluster, events(1, "a", time=start, type="click"))
+    check_asks_once(cluster, start, 4, ["amendment"] * late + ["rates"])
+
+
+def test_each_accepted_loss_asks_once(tmp_path, monkeypatch):
+    story, lost = Story(tmp_path, 0, 10_000), []
+    monkeypatch.setattr(test_history, "PRICES", [{"of_sum": "1"}])
+    monkeypatch.setattr(Timeline, "incomplete_in", lambda _, *period: inside(lost, *period))
+    story.set_rates(START)
+    story.live(7)
+    story.wait(10)
+    story.settle()
+    story.invoice()
+    for new in [(START, START + 1)], [], [(START + 1, START + 2)], []:
+        lost += new
+        story.wait(1)
+        story.settle()
+        story.invoice()
+        assert bool(story.invoices[-1]["adjustments"]) == bool(new)
 
 
 @pytest.mark.parametrize(

@@ -79,7 +79,7 @@ def adjust(
 
     No recount shows why an adjustment of nothing was made. So a check gives the lines that were issued, `as_in`.
     """
-    stated = {line.campaign: line.causes for line in as_in if not (line.usage or Decimal(line.amount))}
+    stated = {line.campaign: line.causes for line in as_in if not line.usage}
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
     due, restated, accepted = [], [], _accepted_missing(account)
     for campaign in sorted(traffic.keys() | billed.keys()):
@@ -88,24 +88,22 @@ def adjust(
         more, amount = sum((line.usage for line in lines), NOTHING) - before.usage, amount_of(lines, digits)
         # A new `of_sum` for minutes without a sum changes no amount, but it must not pass unnoticed.
         more_missing = _missing(lines) - accepted.get(campaign, Counter())
+        causes, recounted = set[Cause](), False
         if more or amount != before.amount or more_missing:
             at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
             # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
-            recounted = more or (before.invoice.revision and at_old_prices != before.amount)
-            causes = _why_recounted(campaign, more, count, before, since) if recounted else []
+            if recounted := bool(more or (before.invoice.revision and at_old_prices != before.amount)):
+                causes.update(_why_recounted(campaign, more, count, before, since))
             if at_old_prices != amount or (more_missing and not causes):
-                causes.append("rates")
-        elif since and since.restates and (types := {name for _, name, _ in +_missing(lines)}):
-            causes = _why_exchanged(campaign, types, count, before, since)
+                causes.add("rates")
+        if since and since.restates and (types := {name for _, name, _ in +_missing(lines)}):
+            if not recounted:
+                causes |= _why_exchanged(campaign, types, count, before, since)
             if _reprices_missing(campaign, parts, tariff, before.invoice.revision):
-                causes.append("rates")
-        else:
-            causes = [*stated.get(campaign, ())]
-        if causes:
+                causes.add("rates")
+        if why := tuple(sorted(causes)) or stated.get(campaign):
             difference = format(add_up([amount, before.amount.copy_negate()]), "f")
-            due.append(
-                Line(campaign, more.impressions, more.clicks, difference, causes=tuple(causes), types=more.types)
-            )
+            due.append(Line(campaign, more.impressions, more.clicks, difference, causes=why, types=more.types))
             restated += lines
     invalid = count.invalid and {line.campaign: count.invalid.get(line.campaign, 0) for line in due}
     return Charge(count.start, count.end, count.epochs, tuple(due), invalid, corrects, tuple(restated))
@@ -211,10 +209,10 @@ def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, 
     return ["amendment"] if is_left_alone and not is_summed_anew else ["amendment", "epoch"]
 
 
-def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed, since: Since) -> list[Cause]:
+def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed, since: Since) -> set[Cause]:
     """What may have put other events of these types in the place of those without a value, though no figure changed."""
     causes, last = set[Cause](), billed.charge
-    if any(outside(billed.invoice.incomplete, *lost) for lost in since.incomplete_in(*last.period)):
+    if any(part for lost in since.incomplete_in(*last.period) for part in outside(billed.invoice.incomplete, *lost)):
         causes.add("amendment")
     for name in types if count.epochs != last.epochs else ():
         before, now = (None if each is None else each.get(campaign, 0) for each in (_invalid_of(last), count.invalid))
@@ -223,7 +221,7 @@ def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed
         fields = since.sums(name, last.epochs, count.epochs)
         if (may_have_come and may_have_gone) or (any(old for old, _ in fields) and any(new for _, new in fields)):
             causes.update(_why_recounted(campaign, NOTHING, count, billed, since))
-    return sorted(causes)
+    return causes
 
 
 def _reprices_missing(campaign: str, traffic: Traffic, tariff: Tariff, revision: int) -> bool:
