@@ -48,7 +48,8 @@ class Model:
         apart_from = []
         while error := self.load({name: rows}, salt, apart_from):
             if "--apart-from" in error:
-                assert (other := error.split("'")[-2]) not in apart_from
+                other = error.split("'")[-2]
+                assert other not in apart_from
                 apart_from.append(other)
             else:
                 assert "--id-salt" in error and name not in self.rows and salt != name.encode()
