@@ -1,5 +1,6 @@
 """The main job on three real nodes, under load, against a recount of what the senders were told is saved."""
 
+import contextlib
 import itertools
 import random
 import threading
@@ -80,10 +81,19 @@ class Load:
         assert served() == expected
 
 
+def step_workers(cluster, node):
+    found = []
+    for child in psutil.Process(cluster.pid(node)).children():
+        with contextlib.suppress(psutil.NoSuchProcess):  # Other workers end when they are idle.
+            found += [child] * ("step" in child.cmdline())
+    return found
+
+
 def test_last_provisional_counts_equal_first_exact_counts(start_cluster):
     cluster = start_cluster("--lateness", "20s", "--partitions", "2")
     with Load(cluster, late_by_ms=10_000) as load:
         load.wait_for_more()
+        wait_until(lambda: all(step_workers(cluster, cluster.leader(each)) for each in range(2)), "the first steps")
         minute = int(time.time()) // 60
         time.sleep((minute + 1) * 60 + 3 - time.time())
 
@@ -91,12 +101,7 @@ def test_last_provisional_counts_equal_first_exact_counts(start_cluster):
         return [load.windows(name, index % 3)[minute - load.first] for index, name in enumerate(ADVERTISERS)]
 
     # Holding the slow path keeps the window closed and provisional for long enough to be read.
-    slow_paths = [
-        child
-        for node in range(3)
-        for child in psutil.Process(cluster.pid(node)).children()
-        if "step" in child.cmdline()
-    ]
+    slow_paths = [worker for node in range(3) for worker in step_workers(cluster, node)]
     for process in slow_paths:
         process.suspend()
     wait_until(lambda: all(window["closed"] for window in windows()), "the window to close")
