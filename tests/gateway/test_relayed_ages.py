@@ -67,3 +67,22 @@ def test_any_age_is_raised_wherever_its_frame_is_cut(form):
         frame = frames.header(len(body := FORMS[form](age_ms)), fresh_for_s(age_ms)) + body
         reader, cuts = frames.FrameReader(), [0, *sorted(draw.sample(range(1, 200), 20)), len(frame)]
         check(body, b"".join(reader.content(frame[a:b], waited_ms / 1000) for a, b in pairwise(cuts)), waited_ms)
+
+
+@pytest.mark.parametrize(("waited_s", "age_ms"), [(1.5, 2250), (2.5, 3000), (3, 3750), (50, 50_750), (500, None)])
+@pytest.mark.parametrize("form", FORMS)
+def test_an_answer_behind_a_slow_clients_output_states_its_wait_too(pair, monkeypatch, form, waited_s, age_ms):
+    async def poll(_):
+        return Response(FORMS[form](500), fresh_until=STAMPED_AT + 2.5)
+
+    def pass_on_after_congestion(end, data):
+        end.other.on_congestion(False)
+        pass_on(end, data)
+
+    pass_on = relay._ServerEnd.pass_on
+    pair.serving.api.route("GET", "/v1/poll", poll)
+    monkeypatch.setattr(relay, "uptime", lambda: STAMPED_AT + waited_s)
+    monkeypatch.setattr(relay._ServerEnd, "pass_on", pass_on_after_congestion)
+    body = pair.connect().call("GET", "/v1/poll").body
+    answer = json.loads(gzip.decompress(body) if "gzip" in form else body)
+    assert (answer["age_ms"], answer["stale"]) == (age_ms, waited_s > 2.5)

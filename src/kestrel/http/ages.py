@@ -28,12 +28,17 @@ def for_gzip(opening: bytes) -> bytes:
 def brought_up_to_date(content: bytes, fresh_for_s: float) -> bytes:
     """`content` begins a write, and its counts turn stale in that time. A new age leaves `TRANSIT_S` for sending it."""
     age_ms = limits.STALE_AFTER_MS - 1000 * fresh_for_s
-    if not (found := _FRESH.search(content, 0, REACH_BYTES)) or age_ms <= int(old := found[1]):
+    if not (found := _FRESH.search(content, 0, REACH_BYTES)) or age_ms <= int(found[1]):
         return content
-    new = (b"%d" % min(age_ms + 1000 * limits.TRANSIT_S, limits.STALE_AFTER_MS)).ljust(len(old))
-    if len(old) > _CHECKSUM_BITS:
+    old, age_ms = found[0][:-1], age_ms + 1000 * limits.TRANSIT_S
+    if fresh_for_s >= 0:
+        new = b'"stale":false,"age_ms":%d' % min(age_ms, limits.STALE_AFTER_MS)
+    else:  # The shorter word leaves room for one more digit.
+        new = b'"stale":true,"age_ms":' + (b"%d" % age_ms if age_ms < 10 ** (_DIGITS + 1) else b"null")
+    new = new.ljust(len(old))
+    if len(found[1]) > _CHECKSUM_BITS:
         new = new[:-_CHECKSUM_BITS] + _white_space(_reduced(zlib.crc32(old) ^ zlib.crc32(new), 0, _basis())[1])
-    return b"".join((content[: found.start(1)], new, content[found.end(1) :]))
+    return b"".join((content[: found.start()], new, content[found.end(1) :]))
 
 
 def _white_space(tabs: int) -> bytes:

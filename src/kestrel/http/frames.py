@@ -69,8 +69,11 @@ class FrameReader:
         self.earliest = math.inf
         """Of the times of the frames that have begun since the caller last set this."""
 
-    def content(self, data: bytes, now: float) -> bytes:
-        """Takes the next bytes, which may be cut anywhere, and returns them without their headers."""
+    def content(self, data: bytes, now: float, excused_from: float = math.inf) -> bytes:
+        """Takes the next bytes, which may be cut anywhere, and returns them without their headers.
+
+        A frame that has turned stale since `excused_from` is marked so, rather than refused.
+        """
         if not (self._header or self._left) and len(data) >= _HEADER.size:
             deadline, size = _HEADER.unpack_from(data)
             if _HEADER.size + size == len(data) and deadline >= now:  # The usual case, which needs no loop.
@@ -81,7 +84,7 @@ class FrameReader:
         pieces = [data[:at]] if at else []
         while at + _HEADER.size <= len(data):
             deadline, size = _HEADER.unpack_from(data, at)
-            if deadline < now:
+            if deadline < min(now, excused_from):
                 raise Outdated
             if deadline < math.inf and at + _HEADER.size + min(size, ages.REACH_BYTES) > len(data):
                 break  # Its age may be yet to come.

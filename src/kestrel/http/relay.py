@@ -61,7 +61,7 @@ class _ServerEnd(_End):
         super().__init__(raw, None, poller)
         self._frames, self._merger, self._stalls = frames.FrameReader(), frames.Merger(), stalls
         self.excused_until = 0.0
-        """Output that only a slow client has held up is still sent. That wait is the network's, as without TLS."""
+        """Output that only a slow client has held up is still sent, as without TLS, even if it has turned stale."""
 
     def on_input(self, data: bytes | None) -> None:
         self.waiting = False
@@ -79,10 +79,9 @@ class _ServerEnd(_End):
     def pass_on(self, data: bytes) -> None:
         if not self.other.unsent_bytes:
             self._frames.earliest = math.inf
+        now = uptime()
         try:
-            content = self._frames.content(
-                data, now if (now := uptime()) > self.excused_until else self._stalls.woke_at()
-            )
+            content = self._frames.content(data, now, now if now > self.excused_until else self._stalls.woke_at())
         except frames.Outdated:
             self.abort("outdated")
         else:
