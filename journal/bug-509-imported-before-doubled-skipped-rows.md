@@ -15,6 +15,8 @@
 - **Edited rows:** 0.4.0 also left out rows whose time or campaign had been edited, and those are like no event. Once one row of a file is
   found under another id, every row that the log lacks is now rejected, unless it follows all the found ones, in the file and in time.
   So a row of such a file that was rejected for another reason can't be mended in place either.
+  One chance likeness is enough: a model that tested this had 99 of 100 correct new rows rejected. That stays, since it is reported and a salt
+  recovers them, while a double count is silent and permanent. Any threshold would be a guess. The message no longer claims that rows were left out.
 - **No fix is possible** for an edited row that does follow them, or whose file repeats no row exactly. Take file A, and file B whose last row is an edited copy
   of one of A's. In one history 0.4.0 skips that row. In the other it imports B without the row, and a new event with the same text is appended later.
   Files, log and flags are the same, and the right counts differ by one. Refusing both would end `--imported-before` for every file that has grown.

@@ -29,4 +29,6 @@ def test_an_edit_to_a_forgotten_source_does_not_count_twice(start_cluster, tmp_p
     load(rows)
     assert wait_until(lambda: [load.clicks], "the counts") == [5]
     load.name = other
-    require(wait_until(lambda: [load.clicks], "the counts") == [0], "the edited row counts beside its original")
+    (clicks,) = wait_until(lambda: [load.clicks], "the counts")
+    assert clicks in (0, 1)
+    require(clicks == 0, "the edited row counts beside its original")

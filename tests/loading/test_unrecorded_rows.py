@@ -110,8 +110,10 @@ def test_a_row_beside_a_lost_archive_can_be_mended(start_cluster, tmp_path, monk
 def test_another_sources_rows_can_not_be_appended(load):
     assert not (load(load.rows[:4]) or load(load.rows[4:8], source="2"))
     assert "has grown to overlap" in load(load.rows[:8]) and load.clicks == 8
-    assert not load(load.rows[:4] + load.rows[8:10], "--apart-from", f"{load.name}2") and load.clicks == 10
+    assert not load(load.rows[:4] + load.rows[8:10]) and load.clicks == 10
     ours = load.rows[:4] + load.rows[8:12]
     assert not load(ours) and load.clicks == 12
     assert "has grown to overlap" in load(ours + load.rows[4:8]) and load.clicks == 12
     assert "has grown to overlap" in load(load.rows[4:10], source="2") and load.clicks == 12
+    assert not load(ours + load.rows[4:6], "--apart-from", f"{load.name}2") and load.clicks == 14
+    assert "has grown to overlap" in load(ours + load.rows[4:8]) and load.clicks == 14

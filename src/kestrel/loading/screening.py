@@ -40,7 +40,7 @@ _MATCHED = (
     "If it is that event, leave it as it is. If not, import it in a new file with an --id-salt of its own"
 )
 _SKIPPED = (
-    "lies among rows that an earlier release left out as copies of another file's, so it may be an edited copy. "
+    "may be an edited copy that an earlier release left out, since this file also has a row like another file's. "
     "If it is, leave it as it is. If not, import it in a new file with an --id-salt of its own"
 )
 _FORGOTTEN = (
