@@ -106,12 +106,19 @@ class Traffic:
     def check_totals(self):
         end = (time.time_ns() // 60_000_000_000 + 1) * 60_000
         for advertiser, sent in self._sent.items():
-            reply = self._cluster.get(
-                "/v1/counts", {"advertiser": advertiser, "from": self._start, "to": end, "step": "total"}
-            )
+            reply = self._read_after_any_recount({"advertiser": advertiser, "from": self._start, "to": end})
             assert reply.status == 200, reply.body
             assert _impressions(reply.json()["windows"][0]) == sent, advertiser
         return True
+
+    def _read_after_any_recount(self, query):
+        """A spread partition counts its open windows again after `trust-disks`, and says so meanwhile."""
+
+        def answer():
+            reply = self._cluster.get("/v1/counts", query | {"step": "total"})
+            return b"are being counted again" not in reply.body and reply
+
+        return wait_until(answer, "the open windows to be counted again")
 
 
 def _impressions(window):
