@@ -17,5 +17,5 @@ A machine that has been replaced opens no replica, and raises no alarm.
 
 **Cost.** As for bug 503.
 
-**Test.** The last one in `tests/log/test_lost_time.py`, and the cases "same term" in `tests/log/test_remembered_commits.py`. The planted bug `a_leader_noting_nothing` lost no event any more,
+**Test.** `tests/log/test_returning_late.py`, and the cases "same term" in `tests/log/test_remembered_commits.py`. The planted bug `a_leader_noting_nothing` lost no event any more,
 because the new note caught it. The planted bugs now run without that note.

@@ -1,15 +1,15 @@
 # Bug 566: a machine that returned to a snapshot with its memory was believed
 
-**Status:** fixed at level 6, where the machine's uptime goes back too. The rest is open.
+**Status:** open. A fix was built, and [undone](#why-it-was-undone).
 
 **Found by** a model that wrote none of the code, from the limit in [a second crash](second-crash.md).
 
 **Cause.** The process, its disk and the note in memory all go back, and agree. If the leader dies before that replica has caught up,
 a record that only those two held is lost, unless the witness has it. A leader that went back beside a dead machine simply led on, and used positions twice.
 
-## Fix
+## The attempt
 
-Nothing on that machine can show the return, but the others' uptimes have gone on. So a log's replicas share a clock (`log/uptime.py`). Each runs it by its uptime,
+Nothing on that machine can show the return, but the others' uptimes have gone on. So a log's replicas share a clock (commits `23c1fadd`, `b229552c` and `a6cc4434`). Each runs it by its uptime,
 sends its reading along, and takes any later one that it hears. Its offset is noted in memory too, for the next process.
 
 - A replica that hears a reading over 5 s ahead answers a fence as if it had rebooted, until it has caught up with a leader.
@@ -37,10 +37,20 @@ Without the old uptime, both lost it.
 A virtual machine that is frozen for over 5 s with its clock looks the same. If it led beside a dead machine, or its leader dies meanwhile, the partition
 waits for that machine or for `trust-disks`. Four messages have 9 more bytes. The CPU was not measured.
 
-## What remains
+## What it left
 
 - If the hypervisor moves the uptime on, every machine sees what it would after a stopped process. So it does if less than 5 s are lost.
 - Another replica must have watched the time pass. One that was stopped, restarted or put back meanwhile accuses nobody, and then only the witness is left.
 - Two machines that return together can commit for a moment before they hear from the third.
 
-**Tests.** `tests/log/test_lost_time.py`. `tests/known_bugs/test_012_nothing_remembers_a_commit.py` has the first remaining case, expected to fail.
+## Why it was undone
+
+A model that tested it stopped a partition in two ways, each beside one dead machine. Release 0.5.0 saves through both.
+
+- A node that was rebooted and then paused for 8 s took a stale reading for its first. The next looked like lost time, and the partition waited for `trust-disks`.
+- Over a link of 2 Mbit/s, a batch that took 5 s longer than the one before looked like a leader that had gone back. Nothing was saved in 75 s.
+
+A delayed message and a sender that has lost time look alike, so I expected more such cases. They need only faults that the guarantees cover.
+The bug needs a step that the manual forbids, and a second failure at that moment. The fix also missed it whenever the hypervisor moves the uptime on.
+
+**Test.** The last one in `tests/known_bugs/test_012_nothing_remembers_a_commit.py`, expected to fail.

@@ -55,7 +55,6 @@ A loss needs a second failure before the node has caught up, and can reach no fu
 
 A guest has no general way to see this. The boot's id is part of the memory. Some hypervisors offer a generation id, but a proof that
 rested on it would be absent on the others and in container checkpoints. So it is a stated limit. The simulator has it as a planted bug, and loses an event.
-[Bug 566](bug-566-snapshot-with-memory.md) later narrowed it, by the other machines' uptimes.
 
 ## Beside 0.4.0
 

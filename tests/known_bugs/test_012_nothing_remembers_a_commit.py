@@ -1,7 +1,7 @@
 """A record was committed, and everything that knew of it has gone back. The takeover should wait."""
 
+from kestrel.log.entry import Progress
 from tests.known_bugs.expecting import known_bug, require
-from tests.log.test_lost_time import forget_a_commit
 from tests.log.test_mending import ENTRIES, ROUTE, Log, replica, talk
 
 
@@ -23,8 +23,9 @@ def test_a_last_batch_that_is_damaged_on_both_disks_is_noticed_after_a_power_cut
     require(not talk(replicas, 5), "a term was opened without a committed record")
 
 
-@known_bug("bug 566: a snapshot with memory passes for a stopped process if the machine's uptime is moved on")
-def test_a_snapshot_is_noticed_although_the_uptime_has_not_gone_back():
-    trio = forget_a_commit("b", "a", with_uptime=False)
-    trio.run(10)
-    require(trio.route == ROUTE, "a term was opened without a committed record")
+@known_bug("bug 566: a machine that goes back with its memory vouches for its disk")
+def test_a_note_that_went_back_with_its_disk_proves_nothing():
+    log = Log(ENTRIES)
+    log.remembered = lambda: (Progress("b1", ROUTE.term, len(ENTRIES)),)
+    replicas = {"b": replica("b", "b2", log), "c": replica("c", "c1", Log(ENTRIES))}
+    require(not talk(replicas, 5), "a term was opened without a committed record")

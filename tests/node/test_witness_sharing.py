@@ -19,14 +19,13 @@ async def test_invoices_that_wait_together_share_a_write_or_its_failure(is_up):
         written.append(witness.position)
         if not is_up:
             raise Unavailable("down")
-        return witness
 
     async def issue(position):
         witnessing.applied(Entry(position, 1, 0, False, b"invoice"))
         await witnessing.cover(position)
         assert max(written) >= position
 
-    replica = SimpleNamespace(leader=object(), commit=21, route=SimpleNamespace(partition=0, term=1, start=1))
+    replica = SimpleNamespace(leader=object(), route=SimpleNamespace(partition=0, term=1, start=1))
     witnessing = Witnessing(replica, SimpleNamespace(witness=write))
     outcomes = await asyncio.gather(*map(issue, range(1, 21)), return_exceptions=True)
     assert written == [1, 20]
@@ -40,10 +39,8 @@ async def test_a_leader_that_is_handing_over_leaves_the_witness_as_its_successor
 
     async def write(partition, witness, durable):
         written.append(witness.position)
-        return witness
 
-    route = SimpleNamespace(partition=0, term=1)
-    replica = SimpleNamespace(leader=SimpleNamespace(handing_over=True), commit=7, route=route)
+    replica = SimpleNamespace(leader=SimpleNamespace(handing_over=True), route=SimpleNamespace(partition=0, term=1))
     witnessing = Witnessing(replica, SimpleNamespace(witness=write))
     witnessing.applied(Entry(7, 1, 0, True, b"events"))
     await witnessing.catch_up()

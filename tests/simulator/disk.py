@@ -4,7 +4,7 @@ import asyncio
 from bisect import bisect_right
 from operator import attrgetter
 
-from kestrel.log.entry import OF_MACHINE, Snapshot
+from kestrel.log.entry import COMMITS, Snapshot
 from kestrel.storage.wal.format import Head
 from tests.simulator.oracle import Broken
 
@@ -174,8 +174,9 @@ class Log:
     def remember(self, progress, keep):
         if self.wal.process.alive:
             notes = self.wal.disk.notes.get(self.partition, {})
-            stay = notes if progress.incarnation in OF_MACHINE else (*OF_MACHINE, keep)
-            kept = {name: note for name, note in notes.items() if name in stay}
+            kept = {
+                name: note for name, note in notes.items() if COMMITS in (name, progress.incarnation) or name == keep
+            }
             self.wal.disk.notes[self.partition] = kept | {progress.incarnation: progress}
 
     def remembered(self):

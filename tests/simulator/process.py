@@ -224,8 +224,6 @@ class View:
     async def witness(self, partition, witness, durable):
         if not await self._write(partial(self.world.witness, partition, witness)):
             raise NotLeader("the term has ended")
-        stored = self.world.witness_of(partition)
-        return stored if stored.term == witness.term else witness
 
     async def _write(self, operation):
         if self.world.meta_full:

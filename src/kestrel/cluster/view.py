@@ -205,8 +205,8 @@ class ClusterView:
 
         return await self.meta.hurry(attempt)
 
-    async def witness(self, partition: int, witness: Witness, durable: bool) -> Witness:
-        """Returns what is stored afterwards. Raises unless the witness's term is still open."""
+    async def witness(self, partition: int, witness: Witness, durable: bool) -> None:
+        """Raises unless the witness's term is still open."""
         key, commit = f"{WITNESSES}{partition}", self.meta.commit if durable else self.meta.commit_lazily
         route, route_revision = self._likely_route(partition)
         while True:
@@ -215,7 +215,7 @@ class ClusterView:
                 raised, expect = stored.raised_to(witness), {f"{ROUTES}{partition}": route_revision, key: revision}
                 if revision := await commit(expect, {key: codec.encode(raised)}):
                     self._witnesses[partition] = raised, revision
-                    return raised
+                    return
             route, route_revision = await self._stored_route(partition)
             if witness.term != route.term:
                 raise NotLeader(f"partition {partition} has changed its leader")

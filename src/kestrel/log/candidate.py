@@ -4,8 +4,6 @@ import math
 from enum import Enum
 from typing import TYPE_CHECKING, NamedTuple
 
-from msgspec.structs import replace
-
 from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
@@ -95,7 +93,7 @@ class Candidate:
         if self.phase is Phase.READ:
             self._witness = witness
             self._enter(Phase.FENCE, now)
-            self._replies[self.replica.node] = self.replica.fence_at(now)
+            self._replies[self.replica.node] = self.replica.fence()
 
     def receive(self, sender: str, message: Agree | Fenced | Ack, now: Now) -> None:
         if message.route.change != self.replica.route.change or sender not in self.peers:
@@ -106,8 +104,7 @@ class Candidate:
         elif isinstance(message, Fenced):
             if self.phase is Phase.FENCE:
                 self._replies[sender] = message
-                self._drop_old_replies(now)
-            elif self.phase is Phase.PULL and not self.replica.uptime.is_old(message.uptime, now):
+            elif self.phase is Phase.PULL:
                 self._late[sender] = message
         elif self.phase is Phase.SPREAD:
             if message.synced > self.peers[sender].synced:
@@ -119,7 +116,7 @@ class Candidate:
         if self.phase is Phase.PULL:
             self._enter(Phase.PULL, now)
         elif self.phase is Phase.FENCE:
-            self._replies[self.replica.node] = self.replica.fence_at(now)
+            self._replies[self.replica.node] = self.replica.fence()
 
     def poll(self, now: Now) -> None:
         is_alone = self.phase is Phase.PRE_VOTE and now.monotonic - self._progress > 2 * timing.STALL
@@ -140,13 +137,6 @@ class Candidate:
     def _enter(self, phase: Phase, now: Now) -> None:
         self.phase = phase
         self._progress = self._due = now.monotonic
-
-    def _drop_old_replies(self, now: Now) -> None:
-        """Their senders may have lost time without knowing it. The next fence tells them."""
-        is_old = self.replica.uptime.is_old
-        self._replies = {node: reply for node, reply in self._replies.items() if not is_old(reply.uptime, now)}
-        if self.replica.node not in self._replies:
-            self._replies[self.replica.node] = self.replica.fence_at(now)
 
     def _go_without_source(self, now: Now) -> None:
         """The longest log doesn't arrive. If the other replies suffice, what only it holds was never committed."""
@@ -220,7 +210,6 @@ class Candidate:
 
     def _ask(self, now: Now) -> None:
         replica = self.replica
-        fence = Fence(replica.route, replica.uptime.read(now))
         self._due = now.monotonic + timing.META_RETRY
         if self.phase is Phase.READ:
             replica.meta_requests.append(Probe())
@@ -230,11 +219,11 @@ class Candidate:
             replica.send(self._longest()[0], Pull(replica.route, self.log.last))
             for node in self.peers:
                 if node not in self._replies | self._late:
-                    replica.send(node, fence)
+                    replica.send(node, Fence(replica.route))
         else:
             self._due = now.monotonic + timing.RESEND
             for node in self.peers:
-                replica.send(node, PreVote(replica.route) if self.phase is Phase.PRE_VOTE else fence)
+                replica.send(node, PreVote(replica.route) if self.phase is Phase.PRE_VOTE else Fence(replica.route))
             if self.phase is Phase.FENCE and self._longest()[1].last > self.log.last:
                 replica.fill_hole_from(self._longest()[0])
 
@@ -253,7 +242,7 @@ class Candidate:
                 append = Append(
                     replica.route, after, replica.commit, peer.told, entries, snapshot, True, clear_damage=clear_damage
                 )
-                replica.send(peer.node, replace(append, uptime=replica.uptime.read(now)))
+                replica.send(peer.node, append)
         voters = self._voters(whole)
         if log.synced == log.last and sum(bool(voter.incarnation) for voter in voters) >= 2:
             old = replica.route

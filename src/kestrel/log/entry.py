@@ -46,9 +46,6 @@ class Progress(Struct, frozen=True, gc=False):
 
 COMMITS = "commits"
 """Takes the place of an incarnation in the `Progress` that says how far the machine has seen the log committed."""
-UPTIME = "uptime"
-"""The same for the one whose `synced` is how many milliseconds the `SharedUptime` is ahead of the machine's."""
-OF_MACHINE = (COMMITS, UPTIME)
 
 
 class Log(Protocol):
@@ -120,7 +117,7 @@ class Log(Protocol):
     def remember(self, progress: Progress, keep: str) -> None:
         """Note this at once, in memory that outlives the process and doesn't go back with the disk.
 
-        Of the other runs' notes, only that of the incarnation `keep` has to stay. Those `OF_MACHINE` always stay.
+        Of the other runs' notes, only that of the incarnation `keep` has to stay. That of `COMMITS` always stays.
         """
 
     def remembered(self) -> tuple[Progress, ...]:

@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.logtime import Dating
@@ -179,15 +178,12 @@ class Leader:
                         seen_synced=peer.synced,
                         clock_warning_ms=replica.watch.warning_ms,
                         grace_s=replica.grace_s,
-                        uptime=replica.uptime.read(now),
                     ),
                 )
 
     def _review(self, now: Now) -> None:
         replica = self.replica
         self._reviewed, self._reviewed_as = now.monotonic, replica.fitness
-        if replica.level >= levels.NEWEST:
-            replica.uptime.start()
         self.peers = {node: self.peers.get(node) or Peer(node) for node in replica.others()}
         self.clocks(now)  # So that heartbeats carry a warning of a step before a newcomer is promoted.
         heard = self._second(replica.route, ALWAYS, lambda peer: peer.heard, NEVER)

@@ -50,8 +50,6 @@ class Append(_Message, frozen=True):
     """The leader's `Watch.warning_ms`."""
     grace_s: Annotated[float, levels.NEW] = 0.0
     """The leader is short of CPU, so its next heartbeat may be this much later than usual."""
-    uptime: Annotated[float, levels.NEW] = 0.0
-    """The sender's reading of the `SharedUptime`, here and in the other messages."""
 
     @property
     def reach(self) -> int:
@@ -71,7 +69,6 @@ class Ack(_Message, frozen=True):
     fitness: Fitness
     marked: bool = False
     """A restart may still find the mark of damage on its disk, so it must not be promoted yet."""
-    uptime: Annotated[float, levels.NEW] = 0.0
 
 
 class PreVote(_Message, frozen=True):
@@ -84,8 +81,6 @@ class Agree(_Message, frozen=True):
 
 class Fence(_Message, frozen=True):
     """Never again acknowledge to this term's leader."""
-
-    uptime: Annotated[float, levels.NEW] = 0.0
 
 
 class Fenced(_Message, frozen=True):
@@ -110,7 +105,6 @@ class Fenced(_Message, frozen=True):
     """Its `Replica.vouched_time`, for status."""
     committed: Annotated[int, levels.NEW] = 0
     """Its machine remembers that the log was committed this far. Sent at any level, since 0.5.0 ignores it."""
-    uptime: Annotated[float, levels.NEW] = 0.0
 
 
 class Pull(_Message, frozen=True):

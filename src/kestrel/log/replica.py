@@ -10,12 +10,10 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
-from kestrel.log.entry import COMMITS, UPTIME, Log, Progress
+from kestrel.log.entry import COMMITS, Log, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import Watch
 from kestrel.log.messages import (
@@ -36,9 +34,7 @@ from kestrel.log.peer import read_after
 from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
 from kestrel.log.timing import Now
-from kestrel.log.uptime import SharedUptime
 
-_TIMED = (Append, Ack, Fence, Fenced)
 _BEYOND_ANY_LOG = 2**53
 _TERMS = 2**32
 """The note of commits has its term's mark above the term."""
@@ -123,8 +119,6 @@ class Replica:
         self._earlier_runs = {progress.incarnation: progress for progress in log.remembered()}
         self._noted = (0, 0)
         """The term and position of this run's last `Progress`."""
-        offset = self._earlier_runs.pop(UPTIME, None)
-        self.uptime = SharedUptime(offset if offset and offset.term <= route.term and self._voting_run() else None)
         noted = self._earlier_runs.pop(COMMITS, Progress(COMMITS, 0, 0))
         mark, term = divmod(noted.term % _VOTED, _TERMS)
         self._voted_until = (term, noted.synced) if noted.term >= _VOTED else (0, 0)
@@ -227,10 +221,6 @@ class Replica:
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
         self._saved, self._leaders_grace_s, self.witness = now.monotonic, None, None
         self._sources.clear()
-        if self.voting and self.uptime.read(now):
-            self.uptime.owe(0)  # The takeover has seen that it holds the whole log.
-        elif self.voting or not self._voting_run():
-            self.uptime = SharedUptime()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
             self.leader = Leader(self, now, candidate.peers if candidate else {})
@@ -259,13 +249,9 @@ class Replica:
             return
         if self._ended or self.route.term != self.log.term:
             return
-        if isinstance(message, _TIMED) and self.uptime.hear(message.uptime, now):
-            self.doubt_memory()
         match message:
             case Append():
                 self._append(sender, message, now)
-            case Ack() if self.leader and message.last > self.log.last:
-                self.doubt_memory()
             case Ack() if self.leader:
                 self.leader.acknowledged(sender, message, now)
             case Ack() | Agree() | Fenced() if self.candidate:
@@ -274,7 +260,7 @@ class Replica:
                 self.send(sender, Agree(self.route))
             case Fence():
                 self._yield_to_takeover(now, progress=not self.fenced)
-                self.send(sender, self.fence_at(now))
+                self.send(sender, self.fence())
                 self.fill_hole_from(sender)
             case Pull():
                 snapshot, entries = read_after(self.log, message.after)
@@ -303,26 +289,7 @@ class Replica:
         """
         self._ended, self.leader, self.candidate = True, None, None
         named = {before_recovery(voter.incarnation) for voter in self.route.voters}
-        ended = (*(run for run in self.log.ended if run in named), self.incarnation)
-        self.log.note_ended(() if self.uptime.has_lost_time else ended)
-
-    def doubt_memory(self) -> None:
-        """Its machine may have returned to a snapshot. It vouches for nothing alone until it has caught up.
-
-        A leader may since have given positions to a second record, so it drops what it has not committed.
-        """
-        self.uptime.doubt()
-        if self.leader:
-            self.fenced, self.leader, self.candidate, self._noted = True, None, None, (0, 0)
-            self.log.adopt(self.route.term, max(self.log.base, self.commit), self.route)
-            self._note_reached(self.log.term, self.log.last)
-
-    def fence_at(self, now: Now) -> Fenced:
-        """After lost time, it answers as another run would, on a disk that may lack its end."""
-        reply = replace(self.fence(), uptime=self.uptime.read(now))
-        if self.uptime.has_lost_time:
-            return replace(reply, incarnation=self.incarnation + "?", ended=(), acknowledged=None, torn=True)
-        return reply
+        self.log.note_ended((*(run for run in self.log.ended if run in named), self.incarnation))
 
     def fence(self) -> Fenced:
         self.fenced, self.leader = True, None
@@ -357,15 +324,9 @@ class Replica:
 
     def _note_progress(self) -> None:
         """Only `poll` acknowledges, or counts this disk towards a commit, and it comes here first."""
-        if not self._ended:
-            self._note_reached(self.log.term, self.log.synced)
-            if offset := self.uptime.note(self.log.term, self.log.synced):
-                self.log.remember(offset, keep=self._voting_run())
-
-    def _note_reached(self, term: int, position: int) -> None:
-        if (term, position) > self._noted:
-            self._noted = term, position
-            self.log.remember(Progress(self.incarnation, term, position), keep=self._voting_run())
+        if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
+            self._noted = reached
+            self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run())
 
     def _note_commit(self) -> None:
         noted = self._commits
@@ -439,10 +400,7 @@ class Replica:
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before = log.last
-        is_suspect = not message.sealing and self.uptime.has_leader_fallen_back(message.uptime, now)
-        if not (message.sealing or self.uptime.is_old(message.uptime, now)):
-            self.uptime.owe(max(message.commit, message.seen_synced))
-        if message.sealing or not (self.fenced or is_suspect):
+        if message.sealing or not self.fenced:
             if message.snapshot and message.snapshot.base > log.last:
                 log.checkpoint(message.snapshot)
             for entry in message.entries:
@@ -479,7 +437,7 @@ class Replica:
                 marked = log.damaged or log.synced == 0 < log.last
                 face = self.watch.face(now, log.last_time)
                 state = (source.round, face, source.gap, self.fenced, self.warm, self.fitness, marked)
-                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, self.uptime.read(now)))
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
 
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:

@@ -17,8 +17,8 @@ WRITES_PER_S = 32
 
 
 class WitnessStore(Protocol):
-    async def witness(self, partition: int, witness: Witness, durable: bool) -> Witness:
-        """Returns what is stored afterwards. Raises unless the term is still open."""
+    async def witness(self, partition: int, witness: Witness, durable: bool) -> None:
+        """Raises unless the term is still open."""
 
 
 class Witnessing:
@@ -70,14 +70,11 @@ class Witnessing:
                 raise
 
     async def _write(self, durable: bool) -> int:
-        route, leader = self._replica.route, self._replica.leader
-        if leader is None:
+        route = self._replica.route
+        if self._replica.leader is None:
             raise Unavailable(f"partition {route.partition} has changed its leader")
         witness = Witness(route.term, *self._applied)
-        stored = await self._store.witness(route.partition, witness, durable)
-        if leader is self._replica.leader and stored.position > self._replica.commit:
-            self._replica.doubt_memory()
-            raise Unavailable(f"the leader of partition {route.partition} has forgotten records that it committed")
+        await self._store.witness(route.partition, witness, durable)
         return witness.position
 
 

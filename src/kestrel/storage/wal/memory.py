@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest, xxh3_64_hexdigest
 
-from kestrel.log.entry import OF_MACHINE, Progress
+from kestrel.log.entry import COMMITS, Progress
 from kestrel.storage import disk
 
 log = logging.getLogger(__name__)
@@ -40,8 +40,8 @@ class Memory:
     """The notes of one log's folder. Holding their lock proves that the process which wrote them has ended."""
 
     def __init__(self, directory: Path, cluster: str = "") -> None:
-        self._names = {name: name + xxh3_64_hexdigest(cluster.encode()) for name in OF_MACHINE}
-        """The names under which those notes are stored. Another cluster's folder may take this one's path."""
+        self._commits = COMMITS + xxh3_64_hexdigest(cluster.encode())
+        """The name under which `COMMITS` is stored. Another cluster's folder may take this one's path."""
         self._slots: dict[int, dict[str, int]] = {}
         """The offset of each note, by partition and incarnation."""
         self._offsets = range(0)
@@ -57,15 +57,16 @@ class Memory:
     def read(self, partition: int) -> tuple[Progress, ...]:
         notes = (_unpack(self._map[at : at + _SLOT_BYTES]) for at in self._slots.get(partition, {}).values())
         found = (note[1] for note in notes if note)
-        plain = {stored: name for name, stored in self._names.items()}
-        return tuple(replace(each, incarnation=plain.get(each.incarnation, each.incarnation)) for each in found)
+        return tuple(
+            replace(each, incarnation=COMMITS) if each.incarnation == self._commits else each for each in found
+        )
 
     def write(self, partition: int, progress: Progress, keep: str) -> None:
         """Only a run's first note can fail, and that leaves it without one. So no note is ever out of date."""
-        name = self._names.get(progress.incarnation, progress.incarnation)
+        name = self._commits if progress.incarnation == COMMITS else progress.incarnation
         if name not in self._slots.get(partition, ()):
-            if progress.incarnation not in OF_MACHINE:
-                self.forget(partition, keep, *self._names.values())
+            if name != self._commits:
+                self.forget(partition, keep, self._commits)
             if (free := self._allocate()) is None:
                 return
             self._slots.setdefault(partition, {})[name] = free
