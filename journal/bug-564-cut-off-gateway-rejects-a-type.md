@@ -9,13 +9,15 @@ Otherwise it is refused, and its sender keeps it. The request's other events are
 If it has so many invalid events that they are written down already, all its events are called unconfirmed.
 
 **What failed.** The first fix refused only once the gateway had noticed that it lacked the store. That left the seconds before, and those after a pause.
-It also rejected again once the coordinator had no store either, although a type might have been added before that. That mechanism is gone.
 It had turned the read down because any sender could then put load on etcd. Requests share a read, and a gateway makes at most 20 a second.
+
+The second fix refused throughout an outage of etcd. A model that tested it saw an import with 1% of bad types stop at 139,798 of 198,000 good rows.
+So, as in the first fix, a gateway goes by its own types once the coordinator has no store either. If it has missed one by then, `--add-type` has failed and named it.
 
 **Result.** A real gateway's connections to etcd were cut while a type was added. Release 0.5.0 rejected that type in one run of three, and had reconnected in the others.
 Now it was refused until the gateway had the store again, and saved in all three.
 
-**Cost.** Throughout an outage of etcd, events of a bad type get 429 and not 422. A sender that repeats whole bodies is held up by such an event until then.
+**Cost.** On a cut-off gateway, and in the first 15 s of an outage of etcd, events of a bad type get 429 and not 422. A sender that repeats whole bodies is held up by such an event until then.
 At other times, the answer to such a request waits for the read, and up to 50 ms for its turn.
 
 **Test.** `tests/gateway/test_unknown_types.py`.

@@ -6,12 +6,12 @@ Found by a model that tested the fix of [bug 624](bug-624-cluster-disowns-its-bu
 
 **Cause.** That fix made `cluster wait` bring the bucket's list of owners up to date. A drain has a gate of its own.
 
-**Fix.** No node counts as drained while that list names none of a partition's present replicas. A leader that couldn't read the list holds up only a drain of three nodes or more.
+**Fix.** No store counts as drained while that list names none of a partition's present replicas. Nor does it while a new leader can't read the list.
 
-**Rejected.** Holding up every drain then. A broken bucket would keep a failing machine in use, to avoid an alarm that one command ends.
-So the alarm can still come if the bucket is down through three drains in a row, or while all three machines die in turn.
+**What failed.** To spare drains during an outage, that leader at first held up only drains of three nodes or more. The next model got the alarm with two drains in a row, and had a drain of three gateways held up for nothing.
 
-**Cost.** Such a drain waits for the bucket.
+**Cost.** After a change of leader, a store's drain ends only once the bucket answers. Its data moves meanwhile, and a stopped node can still be removed.
+The alarm still comes if all three machines die in turn within one outage of the bucket.
 
 **Test.** `tests/bucket/test_draining_owners.py`.
 The finder's script has no verdict now, since it resumes the bucket only after the drain.

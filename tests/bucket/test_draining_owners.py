@@ -1,17 +1,20 @@
 """A drain doesn't end while the bucket knows only the leaving nodes as the owners of its objects."""
 
+import pytest
+
 from tests.cluster import wait_until
 from tests.s3 import S3
 
 
-def test_a_drain_of_all_replicas_waits_for_the_bucket(start_cluster, s3: S3):
+@pytest.mark.parametrize("old", [["n0"], ["n0", "n1", "n2"]], ids=len)
+def test_a_drain_of_replicas_waits_for_the_bucket(start_cluster, s3: S3, old):
     def obstacles():
         return cluster.post("/v1/drain-check", {"nodes": old}).json()["obstacles"]
 
     def drained():
         return all(node["state"] == "drained" for node in cluster.status()["nodes"] if node["name"] in old)
 
-    old, bucket = ["n0", "n1", "n2"], f"{s3.name}-later"
+    bucket = f"{s3.name}-later"
     cluster = start_cluster("--partitions", "1", "--archive", f"s3://{bucket}")
     for _ in old:
         cluster.add_node()

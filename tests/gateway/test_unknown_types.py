@@ -7,7 +7,7 @@ import pytest
 from kestrel.cluster import changes
 from kestrel.ingest.types import StoredTypes, already
 from kestrel.settings import Change
-from tests.control.test_without_the_store import cut_off, fleet  # noqa: F401
+from tests.control.test_without_the_store import cut_off, eventually, fleet  # noqa: F401
 from tests.gateway.stage import Stage, event, ndjson
 
 EVENTS = event("a"), event("b", type="video"), event("c", campaign="")
@@ -55,7 +55,7 @@ async def test_a_gateway_goes_neither_by_a_watch_that_lags_nor_by_a_cut_that_it_
     node.view._follow = lambda changes: None
     change = Change(1, node.view.settings.lateness_ms, node.view.settings.retention_ms, 0, types=("video",))
     assert await changes.write(fleet.nodes["n0"].view, change, (await changes.read(node.view))[1])
-    stored = StoredTypes(node.view)
+    stored = StoredTypes(node.view, lambda: node.control.may_miss_changes)
     running = asyncio.create_task(stored.run())
     try:
         assert (read := stored.read()) is stored.read() and await read == ("video",)
@@ -64,3 +64,13 @@ async def test_a_gateway_goes_neither_by_a_watch_that_lags_nor_by_a_cut_that_it_
         assert await stored.read() is None
     finally:
         running.cancel()
+
+
+async def test_unknown_types_are_rejected_again_once_every_node_lacks_the_store(fleet):  # noqa: F811
+    await fleet.add("n0", "n1", "n2")
+    await fleet.settled()
+    for node in fleet.nodes.values():
+        cut_off(node)
+    stored = StoredTypes(node.view, lambda: node.control.may_miss_changes)
+    assert stored.read().result() is None
+    await eventually(lambda: stored.read().result() == ())

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from prometheus_client import Gauge
 
 from kestrel import levels
+from kestrel.cluster.config import Role
 from kestrel.cluster.records import MEMBERS, PLANS, Member
 from kestrel.control import drains, spread_api
 from kestrel.control.census import find_obstacles
@@ -130,8 +131,10 @@ async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
         for file in files:
             for holder in file.holders:
                 held[holder] += file.size
-    if held.keys().isdisjoint(request.names):
-        replicator.ownership.require_staying(request.names)
+    if held.keys().isdisjoint(request.names) and replicator.ownership.may_lapse:
+        for name in request.names:
+            if Role.STORE in (await node.view.directory.find(name)).roles:
+                raise Unavailable(f"the bucket's owners/{request.partition} has yet to name a node that stays")
     return {name: held[name] for name in request.names if name in held}
 
 

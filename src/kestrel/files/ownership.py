@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Collection
 from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
@@ -76,15 +75,11 @@ class Ownership:
         async with self._reviewing:
             await self._review()
 
-    def require_staying(self, leaving: Collection[str]) -> None:
-        """Raises if the bucket may list no present replica. Once the others have left, this would look like a copy."""
-        if not self._url or self.is_refused:
-            return
+    @property
+    def may_lapse(self) -> bool:
+        """Whether the bucket may list no present replica. Once the others have left, this would look like a copy."""
         replicas = self._partition.replica.route.nodes
-        if self._listed.keys().isdisjoint(replicas) if self._listed else len(leaving) >= len(replicas):
-            raise Unavailable(
-                f"{self._url}/{self._name} has yet to name a node that stays; check that the bucket works"
-            )
+        return bool(self._url) and not self.is_refused and self._listed.keys().isdisjoint(replicas)
 
     async def _review(self) -> None:
         route = self._partition.replica.route

@@ -60,7 +60,7 @@ class Front:
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
-        self._types = StoredTypes(node.view)
+        self._types = StoredTypes(node.view, lambda: node.control.may_miss_changes)
         self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/livez", _liveness, Access.PUBLIC, probe=lambda: _LIVE)

@@ -1,6 +1,7 @@
 """Reads the types of event from the metadata store, before any event is rejected for its type."""
 
 import asyncio
+from collections.abc import Callable
 
 from kestrel.cluster import changes
 from kestrel.cluster.view import ClusterView
@@ -20,13 +21,13 @@ def already(types: tuple[str, ...] | None = ()) -> TypesRead:
 
 
 class StoredTypes:
-    def __init__(self, view: ClusterView) -> None:
-        self._view, self._wanted = view, asyncio.Queue[TypesRead]()
+    def __init__(self, view: ClusterView, may_miss_changes: Callable[[], bool]) -> None:
+        self._view, self._may_miss_changes, self._wanted = view, may_miss_changes, asyncio.Queue[TypesRead]()
 
     def read(self) -> TypesRead:
         """It begins after this call, and callers share it. Nobody waits for a store that is known to be down."""
-        if self._view.meta.problem:
-            return already(None)
+        if self._view.meta.problem:  # If all lack it, no type can be added, and refusals would only stall senders.
+            return already(None if self._may_miss_changes() else changes.added_types(self._view))
         if self._wanted.empty():
             self._next = TypesRead()
             self._wanted.put_nowait(self._next)
