@@ -72,6 +72,7 @@ CI failed the paced worker's test again, with 26 MiB. All the causes below are i
 | A refusal under TLS | A body of 110 kB could arrive in one read, which leaves nothing to refuse. | 12 failures in 150 with pauses | Its last byte waits for the refusal. |
 | A lost receipt | Each `put` to a disk queue yields, so four events could get two receipts. | One aimed pause | They are offered together. |
 | Rules that sleep for 0.6 s | A sandbox counts only the sleep that it sees, so it missed the limit of 0.25 s after a pause of its own. | One aimed pause | They sleep until it has seen 0.6 s. |
+| A call to a paused leader | Its 0.2 s could pass before the first attempt. | One aimed pause | It runs on a virtual clock. |
 
 Three sources of chance were common to many tests:
 
@@ -83,7 +84,7 @@ Three sources of chance were common to many tests:
 - Every test begins with `random` seeded by its name.
 - A full garbage collection took 0.32 s once all tests were collected, and stopped whichever test was running. Those objects are now frozen.
 
-Throw-away plugins did the following. Aimed pauses found four of the five, and the first pass of random pauses found none.
+Throw-away plugins did the following. Aimed pauses found five of the six, and the first pass of random pauses found none.
 
 | Disturbance | Tests |
 |---|---|
@@ -91,7 +92,7 @@ Throw-away plugins did the following. Aimed pauses found four of the five, and t
 | Up to nine more runs, each with one pause of 450 ms aimed at a line that reads a clock or sleeps | Those of about 5,400 that have such a line |
 | Threads switched every 10 µs, with small socket buffers or with pauses | 1,087 and 409 |
 
-Three kinds of failure were the plugins' own. A sandbox takes a child that `ptrace` holds for a stopped one. A repeated test
+Three kinds of failure were the plugins' own, to judge by the code. A sandbox takes a child that `ptrace` holds for a stopped one. A repeated test
 met its last run's look-ups of names. And with midnight moved into a test, `time.time` disagreed with a file's date.
 
 Nothing here makes a machine faster, so a test that fails only on a fast one can still be found only by reading.

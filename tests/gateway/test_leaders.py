@@ -22,11 +22,11 @@ async def test_a_call_follows_the_leadership(fault, tell_gateway):
 
 
 @pytest.mark.parametrize(("fault", "error"), [("down", Unavailable), ("paused", Unconfirmed)])
-async def test_the_error_says_whether_the_call_may_have_run(fault, error):
+def test_the_error_says_whether_the_call_may_have_run(monkeypatch, fault, error):
     stage = Stage()
     getattr(stage, fault).add("y")
     with pytest.raises(Unavailable, match="partition 2") as raised:
-        await stage.leaders.each(lambda partition: Archived(partition, 1), int, 0.2)
+        on_virtual_clock(stage.leaders.each(lambda partition: Archived(partition, 1), int, 0.2), monkeypatch)
     assert type(raised.value) is error
 
 
