@@ -8,7 +8,7 @@ Most runs shared 32 cores with a load of 80 to 150.
 `python -m tests.simulator --upsets mixed` draws one of four stories for each seed. Three seeds in four have an added type, sums and a view.
 `tests/simulator/test_upsets.py` plants bugs 500, 501, 502, 534 and 538. The story `draining` caught 501 in 6 of 8 seeds with five machines.
 
-**Only 325 seeds were run, 2000 to 2324,** on three successive commits. A seed took about 15 s of CPU. `--first 2325 --seeds 1675` runs the rest.
+**Only 350 seeds were run, 2000 to 2349,** on three successive commits. A seed took about 15 s of CPU. `--first 2350 --seeds 1650` runs the rest.
 
 Four failed, all in the new check of a file's holders. It wrote off the copy of a node that had left a log, even if the same process came back. Two were traced to that, and all four pass with the corrected check. No other seed failed.
 
@@ -20,9 +20,9 @@ All runs had `--etcd --spread`. Seeds 5 to 8 had 2 partitions and 1,000 events/s
 |---|---|---|
 | 4 | 3 | The check crashed: with `--spread`, `clock-of-leader` could have no node to choose. That is fixed. |
 | 4 again | 5 | **No verdict.** A sixth, probably `hang-rule`, did not end in time, and the run was stopped during its final reads. |
-| 5 | 14 | **Failed twice.** `disks-by-wait` took over 150 s. `lose-archive` expected reads, but its archive also held open windows, which [then get 503](../docs/lost-files.md). The check now expects them only for an old archive. |
+| 5 | 14 | **Failed twice.** `disks-by-wait` took over 150 s. `lose-archive` met [bug 753](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
 | 6 | 3 | **Failed.** `hang-rule` took over 150 s. The cluster did recover. |
-| 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed |
+| 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed, but with a check that overlooked bug 753 |
 | 8, likewise | `hang-rule` and `disks-by-wait`, twice each | Passed |
 
 So no single run has passed all disasters. The cluster recovered from `restart-beside-dead`, `clocks-ahead` and `clock-of-leader`, but only in runs without a verdict.

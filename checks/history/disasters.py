@@ -300,17 +300,14 @@ class Disasters(Faults):
             listed = (await self._files()).values()
             files = [f for f in listed if milliseconds(f["from"]) < span[1] and span[0] < milliseconds(f["to"])]
             await asyncio.sleep(0 if files else 1)
-        file = max(files, key=lambda each: each["records"])
-        self._note(name := file["name"])
-        # Until it is merged, a quiet step's one archive has old and open windows. Reads of those may then get 503.
-        is_old = not restarted and milliseconds(file["to"]) <= self._record.spans[-1][0]
+        self._note(name := max(files, key=lambda each: each["records"])["name"])
         aside, paths = self._cluster.folder / "lost.parquet", [node.folder / "files" / name for node in nodes]
         async with self._stopped(restarted):
             holders = [path for path in paths if path.exists()]
             for path in holders:
                 path.replace(aside)
         async with self._ordeal(live=True, unsafe=True, cause=name, notice_ms=30_000) as ordeal:
-            await asyncio.gather(asyncio.sleep(35), *([self._expect_closing()] if is_old else []))
+            await asyncio.gather(asyncio.sleep(35), *([] if restarted else [self._expect_closing()]))
             if name not in await self._files() or any(path.exists() for path in paths):
                 self._note("(which was replaced or copied as it went)")
                 ordeal.unsafe, ordeal.cause = False, None
