@@ -18,6 +18,8 @@ The test's seven hung-up requests for spend left 7 × 29 MB. With an eighth, thr
 
 A request for spend registers each answer as it comes, and drops them all when it ends, however it ends. That costs a message or two for each answer of over 1 MiB.
 
+A read of counts that is refused for its cursor left its pieces too, and now drops them.
+
 A reply that is on its way when its call is given up is still held for the 30 s, as are those of a gateway that dies.
 
 ## Wrong guesses

@@ -58,6 +58,19 @@ async def test_a_gateway_keeps_an_answer_for_as_long_as_its_slow_reader_is_there
     assert kept.get_nowait() == counts.DropRest(rest.ticket)
 
 
+async def test_a_gateway_drops_an_answer_that_it_refuses_for_its_cursor(monkeypatch):
+    async def ask(_):
+        return counts.Counts(Watermark(1, 0, 0, 0, 0), b"1", rest=counts.Rest("n0", 7, 1)), uptime()
+
+    sent = []
+    network = SimpleNamespace(send=lambda _, message: sent.append(message))
+    node = SimpleNamespace(view=SimpleNamespace(settings=Settings()), network=network)
+    monkeypatch.setattr(counts, "query_of", lambda _: None)
+    with pytest.raises(counts.source.CursorAhead):
+        await counts.get(node, SimpleNamespace(advertiser="a", choice=lambda *_: "json"), 2, False, ask)
+    assert sent == [counts.DropRest(7)]
+
+
 def test_each_reminder_gives_an_answer_its_whole_time_again(monkeypatch):
     async def story():
         answers = held.HeldAnswers()

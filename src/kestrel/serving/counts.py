@@ -188,7 +188,12 @@ async def get(
     partition = partition_of(advertiser, node.view.settings.partitions)
     read = ReadCounts(query_of(request), form == "csv", partition=partition)
     counts, began = await (ask(read) if ask else source.ask(node, read, Counts, after))
-    source.check_cursor(read.partition, after, counts.watermark)
+    try:
+        source.check_cursor(read.partition, after, counts.watermark)
+    except Exception:
+        if counts.rest:
+            node.network.send(counts.rest.node, DropRest(counts.rest.ticket))
+        raise
     answer, rest = _Answer(request, counts, began, read.csv, is_poll), counts.rest
     if rest is None or answer.is_known():
         if rest is not None:
