@@ -27,3 +27,48 @@ Models that wrote none of them read each change, up to `3cad09c5`, and found no 
 - The test of a cut-off coordinator lengthens its 10 s, and so doesn't check that time.
 
 Nobody else has checked the last correction of bug 512, or the script that replaces bug 542's.
+
+## Later changes, up to `c5719374`
+
+Three models each checked one area, and a fourth then read all the changes. None had written any of them. A verdict comes from reading, unless it names a run.
+
+**One change hid a bug.** After a failed run, `3e1c666f` made the history check expect no closing if a lost archive had open windows.
+The manual allows that only when a fold is rebuilt, and nothing had restarted. The change is undone, and the failure is [bug 753](bug-753-lost-archive-hides-a-spread-partitions-windows.md).
+
+### Changes against chance failures
+
+| Change | Verdict |
+|---|---|
+| `4bcaa260`: a paced worker's reads | **The same limit, on a virtual clock.** With the bucket's bytes uncharged, it failed with 43 MiB. It no longer bounds what a fast machine reads between two of the pacer's looks, and neither does the product. |
+| `6e345e9a`: rules that sleep | **As strict.** All four cases that were run failed when the sandbox counted a quarter of the sleep. |
+| `6e345e9a`: the order of requests, and a refusal under TLS | **As strict.** The bytes and the assertions are the same. |
+| `bbce8f7a`, `9b3d0719`: a lost receipt, and a paused leader | **As strict.** |
+| `52959376`: nodes stand still while a file's copies are harmed | **As strict.** A repair can no longer undo the fault. |
+| `4e35ee0a`: waiting for step workers | **Stricter.** The workers that it holds now surely exist. |
+| `3eb7efe3`, `5b8fce0d`, `78fc9b83`: `random`, `secrets` and the hash seed are pinned | **No check is eased, but a repeated run explores less.** A bug that needs another draw now takes another seed. Child processes still hash differently, as a run showed, and ports are still drawn by the system. A run without `-n` has no fixed hash seed, so repeat a failure with `PYTHONHASHSEED=0`. |
+| `20cd8715`: `gc.freeze()` after collection | **As strict.** What a test makes is still collected. Nodes freeze their own objects likewise. |
+
+### Changes that came with fixes
+
+| Change | Verdict |
+|---|---|
+| Bugs 199, 509, 524, 563 and 568: moved, or narrowed to what remains | **As strict or stricter.** The old cases are now passing tests. Those of the last four were also run unchanged. |
+| Bug 510: narrowed | It took any wrong count for the expected failure. That is mended. It no longer checks the import's message. |
+| `9dfd083d`: another source's rows | A needless `--apart-from` masked bug 743. The test now goes without it, and is **stricter.** |
+| `3f57763c`: rows that a partition rejects | **Accepted.** It is stricter on double counts, but excuses a conflict for the rest of a disturbed seed. |
+| `1bc9ae37`: the test of an outage of all etcd was deleted | **Not replaced, and what it guarded came back:** a bad type stalled a sender. `09396ac9` restored the behaviour and the test. |
+| `9c04d6b0`: bug 566's test lost its restart | Slightly narrower. The old test came back when `f5ba7309` undid that fix. |
+| `8592536b`, `bb2f42bd`: edits of prices | **Stricter,** by more cases. The model follows bug 760's rule, and still demands equality. |
+| `0bda8502`: the story's invoices | **As strict.** The rig supplies archives and rules when asked, as the leader does. |
+| `4e312da0`: planned stripes | **As strict.** The home now works, so the new listing can't satisfy the test. `AskHistory.route` is rightly exempt from the check of upgrades, since it changes no record. |
+| Fakes, stubs, `put_back` and moved helpers | **As strict.** The simulator's disks are never `garbled`, so only `tests/storage/test_last_batch.py` tries that rule. |
+
+### Changes for spread partitions
+
+| Change | Verdict |
+|---|---|
+| `f107edf5`, `d196011b`: tests of disks and backups | **As strict** on one log. When spread, two of them use only one share. |
+| `3e1c666f`: totals after `trust-disks` | **Accepted.** It waits up to 60 s, and only for the documented 503 of a spread partition's recount. The totals must still be exact. |
+| `b01755b0`: `clock-of-leader` | **As strict** on one log. With `--spread`, it may hit a node that leads nothing, where it used to crash. |
+| `00c7599a`: the upsets | **Stricter,** by a check of holders, a story and a planted bug. |
+| Two skips in `tests/spread.py` | Both tests still run on one log. |
