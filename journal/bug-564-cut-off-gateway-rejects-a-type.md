@@ -21,3 +21,5 @@ Now it was refused until the gateway had the store again, and saved in all three
 At other times, the answer to such a request waits for the read, and up to 50 ms for its turn.
 
 **Test.** `tests/gateway/test_unknown_types.py`.
+
+A missing or illegal type is refused during those 15 s too, although it could never be added. The second finder's script still objects to that.

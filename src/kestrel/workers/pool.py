@@ -323,11 +323,11 @@ class Workers:
             self.node.spawn(tell())
 
     async def retire(self) -> None:
-        """A leader keeps its reader, which a dashboard would otherwise wait for. Idle and hung processes end."""
+        """Idle and hung processes end. Any replica may have to answer within a second, so it keeps its reader."""
         with contextlib.closing(self._forks):
             while True:
                 partitions = self.node.partitions.values()
-                if any(partition.leading for partition in partitions):
+                if partitions:
                     self.prepare("read")
                 if any(partition.fold and may_screen(partition.timeline) for partition in partitions):
                     self.prepare("rules")
