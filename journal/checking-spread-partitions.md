@@ -22,7 +22,7 @@ All runs had `--etcd --spread`. Seeds 5 to 8 had 2 partitions and 1,000 events/s
 | 4 again | 5 | **No verdict.** A sixth, probably `hang-rule`, did not end in time, and the run was stopped during its final reads. |
 | 5 | 14 | **Failed twice.** `disks-by-wait` took over 150 s. `lose-archive` met [bug 753](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
 | 6 | 3 | **Failed.** `hang-rule` took over 150 s. The cluster did recover. |
-| 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed, but with a check that overlooked bug 753 |
+| 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed, but with a check that overlooked bug 753. That change to the check is reverted. |
 | 8, likewise | `hang-rule` and `disks-by-wait`, twice each | Passed |
 
 So no single run has passed all disasters. The cluster recovered from `restart-beside-dead`, `clocks-ahead` and `clock-of-leader`, but only in runs without a verdict.
