@@ -23,3 +23,7 @@ At other times, the answer to such a request waits for the read, and up to 50 ms
 **Test.** `tests/gateway/test_unknown_types.py`.
 
 A missing or illegal type is refused during those 15 s too, although it could never be added. The second finder's script still objects to that.
+
+**What remains.** A third model showed that the coordinator's word is not enough. One that is cut off from etcd and from its peers believes itself, and rejects the new type after 16 s.
+If it is dead while etcd is down, no other is elected, and the import stalls as before. Asking a majority of its deputies would cover both, and is not built.
+`tests/known_bugs/test_564_types_without_the_coordinator.py` is expected to fail.
