@@ -1,10 +1,10 @@
 # Full runs of the tests since 0.5.0
 
-CI refused three submissions in a row, each for a different test that fails only now and then.
+CI refused four submissions in a row, each for different tests that fail only now and then.
 
 ## Full runs
 
-Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other work kept at a load average of 20 to 70.
+Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other work kept at a load average of 20 to 140, unless it is called idle.
 
 | Commit | Result | Failure | Cause |
 |---|---|---|---|
@@ -23,6 +23,13 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | | | `backup/test_disasters.py` | As above. This run began before that was mended. |
 | `3cad09c5` | Passed | | |
 | `61b8ba6e` | Passed | | |
+| `f2a322f6` | Stopped at 71%, without a failure | | |
+| `f2a322f6`, in CI itself | 2 failed, **by chance** | `billing/test_limits.py` | [Bug 700](bug-700-unread-spend-stays-held.md) |
+| | | `node/test_workers.py` | The test's fault: on a *fast* machine the worker read too much between two of the pacer's looks. All my runs had been on a busy one. |
+| `f2a322f6` | Passed | | |
+| `9dfd083d` | 4 failed | Three in `measures/test_history.py` | Its rig didn't draft an invoice again, as the leader does since the fix of bug 524. |
+| | | Bug 568's test, **by chance** | It deleted three copies one by one, and a node repaired the first meanwhile. Seven files of tests now stop the nodes for that. |
+| `78fc9b83` | 3 failed | The same three | This run began before they were mended. |
 
 ## Repeats
 
@@ -49,6 +56,16 @@ A test with a strict mark fails CI if it passes. All 18 failed as expected in 20
 To see whether more tests rely on another cluster deleting their machine's memory, 55 that replace folders ran with that deletion turned off. All passed.
 
 One cluster found its port taken. A tester's script was using the suite's range of ports without its locks, which is the likely cause.
+
+## Provoking failures
+
+Waiting for luck found too few. So the tests ran with their processes paused at random.
+That found [five more kinds](chance-failures-in-process.md) among the tests without real nodes, all faults of the tests.
+
+With real nodes, 1,588 of 1,595 passed. By their logs, six failures came from the pauses themselves, and one from a load of 110. That is not proved.
+The tests of upgrades and packaging, and those that need cores of their own, were left out. `billing/test_limits.py` passed 31 times in 31 after its fix.
+
+CI sets `CI=true`, under which Hypothesis draws other examples. My runs do so from `78fc9b83` on.
 
 ## On slower cores
 
