@@ -26,4 +26,5 @@ A missing or illegal type is refused during those 15 s too, although it could ne
 
 **What remains.** A third model showed that the coordinator's word is not enough. One that is cut off from etcd and from its peers believes itself, and rejects the new type after 16 s.
 If it is dead while etcd is down, no other is elected, and the import stalls as before. Asking a majority of its deputies would cover both, and is not built.
+An import also goes by the old list of a gateway that lacks etcd, and puts such rows among its rejects.
 `tests/known_bugs/test_564_types_without_the_coordinator.py` is expected to fail.
