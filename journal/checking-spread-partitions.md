@@ -8,9 +8,12 @@ Most runs shared 32 cores with a load of 80 to 150.
 `python -m tests.simulator --upsets mixed` draws one of four stories for each seed. Three seeds in four have an added type, sums and a view.
 `tests/simulator/test_upsets.py` plants bugs 500, 501, 502, 534 and 538. The story `draining` caught 501 in 6 of 8 seeds with five machines.
 
-**Only 350 seeds were run, 2000 to 2349,** on three successive commits. A seed took about 15 s of CPU. `--first 2350 --seeds 1650` runs the rest.
+**Only 1,350 seeds were run, 2000 to 3349,** on four successive commits. A seed took about 15 s of CPU. `--first 3350 --seeds 650` runs the rest.
 
-Four failed, all in the new check of a file's holders. It wrote off the copy of a node that had left a log, even if the same process came back. Two were traced to that, and all four pass with the corrected check. No other seed failed.
+Four failed, all in the new check of a file's holders. It wrote off the copy of a node that had left a log, even if the same process came back. Two were traced to that, and all four pass with the corrected check.
+
+Seed 3088 failed too, and looked like a click missing from a view. A home's log had gone back to position 100, and its checkpoint to 114, which held a closing at 111.
+The oracle forgot that closing, and the partition rightly kept it and counted the click as late. The oracle now goes by the checkpoint, and the seed passes. No other seed failed.
 
 ## The history check
 
@@ -30,3 +33,6 @@ So no single run has passed all disasters. The cluster recovered from `restart-b
 ## The tests of real clusters
 
 `tests/spread.txt` has 193 tests, which took 11 minutes on five workers. They showed no bug. Five tests or fixtures assumed one log, and were changed. `tests/spread.py` explains the two that it skips.
+
+A later run passed 190 and failed one, **by chance**. A test of backups needs a file of over 1 MiB, and two stripes and two steps had cut its 3.2 MB into four. Its ids now have one share.
+No run of the whole list has passed yet, so `.ci/run` doesn't have it.

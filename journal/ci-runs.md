@@ -4,7 +4,7 @@ CI refused four submissions in a row, each for different tests that fail only no
 
 ## Full runs
 
-Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other work kept at a load average of 20 to 140, unless it is called idle.
+Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other work kept at a load average of 20 to 140.
 
 | Commit | Result | Failure | Cause |
 |---|---|---|---|
@@ -30,6 +30,9 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `9dfd083d` | 4 failed | Three in `measures/test_history.py` | Its rig didn't draft an invoice again, as the leader does since the fix of bug 524. |
 | | | Bug 568's test, **by chance** | It deleted three copies one by one, and a node repaired the first meanwhile. Seven files of tests now stop the nodes for that. |
 | `78fc9b83` | 3 failed | The same three | This run began before they were mended. |
+| `09396ac9` | Passed | | |
+| `406f6446` | Passed | | |
+| `406f6446`, beside that run | Passed | | |
 
 ## Repeats
 

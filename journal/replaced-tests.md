@@ -72,3 +72,6 @@ The manual allows that only when a fold is rebuilt, and nothing had restarted. T
 | `b01755b0`: `clock-of-leader` | **As strict** on one log. With `--spread`, it may hit a node that leads nothing, where it used to crash. |
 | `00c7599a`: the upsets | **Stricter,** by a check of holders, a story and a planted bug. |
 | Two skips in `tests/spread.py` | Both tests still run on one log. |
+
+Another model checked two more changes, and found both as strict: the ids of `bulky` in `tests/backup/test_faults.py`, and the oracle's barriers after `trust-disks` ([seed 3088](checking-spread-partitions.md)).
+By its reading, the oracle now also keeps an `Opened` that the partition undoes, which could fail another seed wrongly.

@@ -19,6 +19,7 @@ from tests.backup import story
 from tests.backup.story import DAY, FLAGS, RULES, run
 from tests.cluster import KESTREL, event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
+from tests.spread import in_first_share
 from tests.storage.test_disk_failures import Traffic
 from tests.storage.waiting import flip
 
@@ -44,7 +45,10 @@ def meddling(cluster, before):
 def bulky(start, prefix):
     """Text that doesn't compress, so that the archive takes several chunks."""
     chance = random.Random(prefix)
-    return [event(f"{prefix}{n}", "a1", time=start, padding=chance.randbytes(4000).hex()) for n in range(800)]
+    return [
+        event(in_first_share(f"{prefix}{n}"), "a1", time=start, padding=chance.randbytes(4000).hex())
+        for n in range(800)
+    ]
 
 
 def test_nodes_die_under_load_during_both_and_nothing_acknowledged_is_missing(start_cluster, tmp_path, monkeypatch):

@@ -65,13 +65,13 @@ class Oracle:
             self._timelines = {
                 key: state for key, state in self._timelines.items() if key[0] != partition or key[1] <= end
             }
-            # A home's checkpoint may be ahead of its log. It has the rounds up to there, but not the home's own events.
+            # A home's checkpoint may be ahead of its log. It has its rounds and barriers, but not its own events.
             reach = end if is_stripe(partition) else route.loss.reach
             self.merger.undo_openings(partition, end)
             kept = {position for position in self.merger.places(partition) if position <= reach}
             self.lose(home_of(partition), lambda at: at > end and at not in kept and not is_stripe(partition))
             self.merger.lose_after(partition, reach)
-            self.settings.lose_after(partition, end)
+            self.settings.lose_after(partition, reach)
         elif max(self.entries[partition], default=0) > end:
             self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
         self._ends[partition, route.term - 1] = end
