@@ -33,6 +33,8 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `09396ac9` | Passed | | |
 | `406f6446` | Passed | | |
 | `406f6446`, beside that run | Passed | | |
+| `ca9b5d40`, on an idle machine | Passed | | |
+| `ca9b5d40` | Stopped at 99%, after 1 had failed | `control/test_live_changes.py`, **by chance** | Probably [bug 769](bug-769-slower-newcomer-got-no-work.md) |
 
 ## Repeats
 

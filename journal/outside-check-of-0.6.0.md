@@ -7,7 +7,7 @@
 A model that wrote none of the code made fourteen runs on `f2a322f6`, with checkers that import nothing of Kestrel's. They caught all 19 errors that were planted in a record.
 The runs had power cuts, second crashes, cut links, resizes, expiry, and spend through a real midnight. Three combined spreading, views, sums, TLS, replays and a rolling upgrade from 0.5.0.
 
-It found bugs 751 and 761 to 763, and no other loss or wrong count. It has not been repeated since their fixes.
+It found bugs 751 and 761 to 763, and no other loss or wrong count. Its combined run was repeated after the fixes, and found only [bug 770](bug-770-view-read-waits-for-paused-workers.md).
 
 | Coverage | Promises |
 |---|---|

@@ -145,6 +145,8 @@ class Layout:
         self._cores = Counter(host.machine for host in self._takers)
         self._on_node: dict[str, float] = defaultdict(float)
         self._on_machine: dict[str, float] = defaultdict(float)
+        self._copies: Counter[str] = Counter()
+        """How many replicas each machine has."""
         self._leads: Counter[str] = Counter()
         """How many logs each node leads, apart from idle ones."""
         for host in self._hosts.values():
@@ -166,6 +168,8 @@ class Layout:
 
     def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None, events_per_s: float = 0.0) -> None:
         self._charge(self._difference(old, new, load, group))
+        self._copies.subtract(self._machines(old))
+        self._copies.update(self._machines(new))
         if events_per_s > IDLE_LOAD:
             self._disks.move(self._machines(old), self._machines(new), events_per_s)
         if load > 2 * IDLE_LOAD:
@@ -262,8 +266,9 @@ class Layout:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
         of_machine: dict[str, tuple[float, str, str]] = {}
         for host in self._takers:
-            # A slower machine looks idle once it leads less, but is no better a place for replicas.
-            if host.condition == Condition.FIT and host.handicap == 1:
+            # A slower machine looks idle once it leads less, so it takes a replica only if it has none.
+            is_unused = not self._copies[host.machine]
+            if host.condition == Condition.FIT and (host.handicap == 1 or is_unused):
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)
