@@ -17,9 +17,10 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
-from kestrel.slowpath.parts import all_of, count_striped, join, run_parts, seal_parts
+from kestrel.slowpath.parts import all_of, join, run_parts, seal_parts
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step, run_step, seal_ids
+from kestrel.slowpath.striped_closing import count_closing
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
@@ -93,10 +94,10 @@ async def _archive(
     timeline = partition.timeline
     if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
         raise Unavailable("the next round has yet to tell the stripes that this log has lost records")
-    if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
+    if job.closed_until < job.close_until and timeline.has_striped_windows:
         parts = await run_parts(node, timeline, job, unpublished)
         written = [file for part in parts for file in part.files]
-        counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)
+        counts = await count_closing(node, partition, job, written)
         (own,) = await own_part(replace(job, striped_counts=counts))
     elif timeline.spread.archiving.stripes:
         parts, (own,) = await all_of([run_parts(node, timeline, job, unpublished), own_part(job)])
