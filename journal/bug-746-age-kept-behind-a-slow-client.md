@@ -8,7 +8,18 @@
 - **Wrong guess:** a pause inside a batch. Messages of over 32 KiB are never batched.
 - **Fix:** ages always follow the clock. Such an answer that is past its time gets `"stale":true` in place, and `age_ms` is null from 100 s on.
 - **Other options:** ending the connection after shorter stalls would drop slow readers whenever the node is busy.
-- **What remains:** bytes that are already encrypted can't be changed. If they wait for a slow client, a stall of under 2 s counts as the network's delay.
-  So it does for an answer without an age in its body.
 - **Cost:** a slow reader sees more answers that say `stale`, and they are.
 - **Test:** `test_an_answer_behind_a_slow_clients_output_states_its_wait_too` in `tests/gateway/test_relayed_ages.py`.
+
+## The rest: output that waited for the kernel
+
+- **Cause:** the relay dated and encrypted all that it had read at once, though the socket might take none of it. Several whole messages could then wait in the
+  node with their old ages. Without TLS, so could one.
+- **Fix:** unsent output keeps its deadline. It is dated and encrypted only when nothing is ahead of it, and `poll` says that the kernel has room.
+  An answer without an age, such as a 304, that has turned stale by then ends its connection.
+- **Other options:** calling the wait a delay of the network. To the client it looks like one, but `age_ms` is promised as of the write.
+  Encrypting again after a refused write is impossible, since TLS numbers its records.
+- **Cost:** under TLS, one `poll` for each answer with an age, or for each batch of messages; not timed. A slow reader counts as congested a little earlier.
+- **Still the network's delay:** the wait in the kernel, the rest of an answer that has begun, and a pause between the last look at the clock and the write
+  ([bug 234](bug-234-paused-after-the-stamp.md)). An answer that was stale when it was made keeps its age.
+- **Test:** `tests/gateway/test_ages_behind_slow_clients.py`. Before the fix, answers that had waited 3 s said 500 ms, and not stale.

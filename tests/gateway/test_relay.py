@@ -246,7 +246,8 @@ def test_frames_may_be_cut_anywhere():
         contents = [draw.randbytes(draw.choice([0, 1, 15, 16, 40])) for _ in range(8)]
         data, reader = b"".join(map(frames.undated, contents)), frames.FrameReader()
         cuts = [0, *sorted(draw.sample(range(1, len(data)), 20)), len(data)]
-        assert b"".join(reader.content(data[a:b], 0.0) for a, b in pairwise(cuts)) == b"".join(contents)
+        pieces = [piece for a, b in pairwise(cuts) for piece, _ in reader.pieces(data[a:b], 0.0)]
+        assert b"".join(pieces) == b"".join(contents)
 
 
 def test_a_damaged_record_ends_only_its_connection(pair):

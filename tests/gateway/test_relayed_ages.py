@@ -66,7 +66,8 @@ def test_any_age_is_raised_wherever_its_frame_is_cut(form):
         waited_ms = draw.randrange(3250 - (age_ms := draw.randint(251, 3000)))
         frame = frames.header(len(body := FORMS[form](age_ms)), fresh_for_s(age_ms)) + body
         reader, cuts = frames.FrameReader(), [0, *sorted(draw.sample(range(1, 200), 20)), len(frame)]
-        check(body, b"".join(reader.content(frame[a:b], waited_ms / 1000) for a, b in pairwise(cuts)), waited_ms)
+        pieces = [each for a, b in pairwise(cuts) for each in reader.pieces(frame[a:b], waited_ms / 1000)]
+        check(body, b"".join(frames.as_of(waited_ms / 1000, *each) for each in pieces), waited_ms)
 
 
 @pytest.mark.parametrize(("waited_s", "age_ms"), [(1.5, 2250), (2.5, 3000), (3, 3750), (50, 50_750), (500, None)])

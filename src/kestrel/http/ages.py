@@ -1,4 +1,4 @@
-"""Raises the age that an answer states, once it is encoded. The relay does so if it has held the answer up. Pure.
+"""Raises the age that an encoded answer states, after a relay or a full socket has held it up. Pure.
 
 An age is followed by white space, so it can grow without a change of length. Under gzip it lies in a stored block, and
 has more white space: a choice of spaces and tabs there keeps the checksum, which may be megabytes further on.

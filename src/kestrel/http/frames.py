@@ -24,11 +24,17 @@ def undated(content: bytes) -> bytes:
 def lasting(frame: bytes, sent_at: float, until: float) -> bytes | None:
     """The content of one whole frame, if it stays fresh `until` then."""
     deadline = _HEADER.unpack_from(frame)[0]
-    return _as_of(sent_at, frame[_HEADER.size :], deadline) if deadline >= until else None
+    return as_of(sent_at, frame[_HEADER.size :], deadline) if deadline >= until else None
 
 
-def _as_of(now: float, content: bytes, deadline: float) -> bytes:
-    return content if deadline == math.inf else ages.brought_up_to_date(content, deadline - now)
+def as_of(now: float, content: bytes, deadline: float) -> bytes:
+    """Call it once, just before sending. Raises `Outdated` for a whole answer that is stale and can't say so."""
+    if deadline == math.inf:
+        return content
+    current = ages.brought_up_to_date(content, deadline - now)
+    if deadline < now and current is content and content.startswith(b"HTTP/1."):
+        raise Outdated
+    return current
 
 
 class Outdated(Exception):
@@ -69,27 +75,27 @@ class FrameReader:
         self.earliest = math.inf
         """Of the times of the frames that have begun since the caller last set this."""
 
-    def content(self, data: bytes, now: float, excused_from: float = math.inf) -> bytes:
-        """Takes the next bytes, which may be cut anywhere, and returns them without their headers.
+    def pieces(self, data: bytes, oldest: float) -> list[tuple[bytes, float]]:
+        """Takes the next bytes, which may be cut anywhere. A piece that begins a frame comes with that frame's time.
 
-        A frame that has turned stale since `excused_from` is marked so, rather than refused.
+        Raises `Outdated` if that lies before `oldest`.
         """
         if not (self._header or self._left) and len(data) >= _HEADER.size:
             deadline, size = _HEADER.unpack_from(data)
-            if _HEADER.size + size == len(data) and deadline >= now:  # The usual case, which needs no loop.
+            if _HEADER.size + size == len(data) and deadline >= oldest:  # The usual case, which needs no loop.
                 self.earliest = min(self.earliest, deadline)
-                return _as_of(now, data[_HEADER.size :], deadline)
+                return [(data[_HEADER.size :], deadline)]
         data, self._header = self._header + data, b""
         at = self._left
-        pieces = [data[:at]] if at else []
+        pieces = [(data[:at], math.inf)] if at else []
         while at + _HEADER.size <= len(data):
             deadline, size = _HEADER.unpack_from(data, at)
-            if deadline < min(now, excused_from):
+            if deadline < oldest:
                 raise Outdated
             if deadline < math.inf and at + _HEADER.size + min(size, ages.REACH_BYTES) > len(data):
                 break  # Its age may be yet to come.
             self.earliest = min(self.earliest, deadline)
             at += _HEADER.size + size
-            pieces.append(_as_of(now, data[at - size : at], deadline))
+            pieces.append((data[at - size : at], deadline))
         self._header, self._left = data[at:], max(0, at - len(data))
-        return b"".join(pieces)
+        return pieces

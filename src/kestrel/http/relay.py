@@ -13,12 +13,12 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 
-from kestrel import limits, metrics
+from kestrel import limits
 from kestrel.http import frames, outbox
 from kestrel.http._sockets import write_answers
 from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.progress import Progress
-from kestrel.http.sockets import LINGER_S, Poller, Socket, local_pair, usable_descriptors
+from kestrel.http.sockets import LINGER_S, Poller, Socket, local_pair, usable_descriptors, with_room
 from kestrel.http.tls import Session
 from kestrel.overload import TARGET_S
 from kestrel.times import uptime
@@ -49,8 +49,7 @@ class _End(Socket):
                 self.abort("no_memory")
 
     def abort(self, cause: str) -> None:
-        metrics.DROPPED_CONNECTIONS.labels(cause).inc()
-        self.close()
+        super().abort(cause)
         self.other.close()
 
 
@@ -79,13 +78,15 @@ class _ServerEnd(_End):
     def pass_on(self, data: bytes) -> None:
         if not self.other.unsent_bytes:
             self._frames.earliest = math.inf
-        now = uptime()
+        now, client = uptime(), self.other
         try:
-            content = self._frames.content(data, now, now if now > self.excused_until else self._stalls.woke_at())
+            for piece, until in self._frames.pieces(data, now if now > self.excused_until else self._stalls.woke_at()):
+                if until < math.inf and (client.unsent_bytes or not client.has_room()):
+                    client.keep([piece], until)
+                else:
+                    client.write(frames.as_of(uptime(), piece, until))
         except frames.Outdated:
             self.abort("outdated")
-        else:
-            self.other.write(content)
 
     def has_gone_stale(self) -> bool:
         """Whether the node has stood still past the time of output that still waits for the client."""
@@ -242,10 +243,13 @@ class Relay:
             return False
         links, sent_at, deadline = self._links, uptime() + TARGET_S, uptime() + _BATCH_S
         names, together, contents = dict[_ClientEnd, bytes](), list[_ClientEnd](), list[bytes]()
-        for name, after_bytes, frame in outbox.decode(packet):  # A packet has one message at most for each link.
+        messages = outbox.decode(packet)  # One at most for each link.
+        roomy = with_room([links[name] for name, _, _ in messages if name in links])
+        for name, after_bytes, frame in messages:
             if (link := links.get(name)) is not None and link.other.is_next(after_bytes, frame):
                 names[link] = name
-                if link.unsent_bytes or link.unsettled or (content := frames.lasting(frame, sent_at, deadline)) is None:
+                is_clear = link.descriptor in roomy and not (link.unsent_bytes or link.unsettled)
+                if not is_clear or (content := frames.lasting(frame, sent_at, deadline)) is None:
                     link.other.pass_on(frame)
                 else:
                     together.append(link)

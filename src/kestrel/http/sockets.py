@@ -19,12 +19,13 @@ from collections.abc import Callable, Sequence
 from itertools import accumulate, takewhile
 from typing import Any, Protocol
 
-from kestrel import limits
+from kestrel import limits, metrics
 from kestrel.http import _sockets, frames
 from kestrel.http.arrivals import Arrivals
 from kestrel.http.messages import Response
 from kestrel.http.tls import Session
 from kestrel.http.wire import Wire
+from kestrel.times import uptime
 
 LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
@@ -86,6 +87,15 @@ def _tcp_info(raw: socket.socket) -> bytes:
         return b""
 
 
+def with_room(clients: Sequence["Socket"]) -> set[int]:
+    """The descriptors of those whose kernel would take a write now, or at least its beginning."""
+    poller = select.poll()
+    for client in clients:
+        if client.descriptor >= 0:
+            poller.register(client.descriptor, select.POLLOUT)
+    return {descriptor for descriptor, _ in poller.poll(0)}
+
+
 class Socket(_sockets.Socket):
     """Writes at once what the kernel takes, and keeps the rest. A subclass supplies the three `on_` methods."""
 
@@ -94,7 +104,8 @@ class Socket(_sockets.Socket):
         self.unsent_bytes = 0
         self.may_share, self.queued_frame, self.relayed_bytes = False, b"", 0
         """For an `Outbox`: whether it may take output, what waits there, and how much this socket has taken."""
-        self._unsent: list[memoryview] = []
+        self._unsent: list[tuple[memoryview, float]] = []
+        """Each with its `fresh_until`. Its age is raised, and it is encrypted, only once the kernel has room."""
         self._is_encrypted = False
         """Whether the first of `_unsent` is. The others never are."""
         self._reader: Poller | None = None
@@ -108,6 +119,9 @@ class Socket(_sockets.Socket):
         if not self.unsent_bytes or self.closed:
             return 0
         return self.unsent_bytes + int.from_bytes(fcntl.ioctl(self.raw, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+    def has_room(self) -> bool:
+        return bool(with_room([self]))
 
     def waited_s(self) -> float:
         return waited_s(self.raw)
@@ -132,13 +146,15 @@ class Socket(_sockets.Socket):
     def write(self, data: bytes, fresh_until: float = math.inf) -> None:
         """`fresh_until` is the `uptime` at which counts that it calls fresh become stale."""
         if self.is_relayed:
-            data = self._begin_frame(len(data), fresh_until) + data
-        if self._unsent or (self.tls is not None and len(data) > _ENCRYPTED_BYTES):
-            self._keep([memoryview(data)])
-            return
-        if self.tls is not None:
-            data = self.tls.encrypt(data)
-        if (sent := self.send(data)) < len(data):
+            data, fresh_until = self._begin_frame(len(data), fresh_until) + data, math.inf
+        if self._unsent:
+            self.keep([data], fresh_until)
+        elif self.tls is None:
+            if (sent := self.send(data)) < len(data):
+                self.keep([memoryview(data)[sent:]], math.inf if sent else fresh_until)
+        elif len(data) > _ENCRYPTED_BYTES or (fresh_until < math.inf and not self.has_room()):
+            self.keep([data], fresh_until)
+        elif (sent := self.send(data := self.tls.encrypt(data))) < len(data):
             self.keep_rest(memoryview(data)[sent:])
 
     def write_pieces(self, pieces: Sequence[bytes], fresh_until: float = math.inf) -> None:
@@ -147,9 +163,10 @@ class Socket(_sockets.Socket):
         if count:
             self.write(b"".join(pieces[:count]), fresh_until)
         if large := pieces[count:]:
+            fresh_until = math.inf if count else fresh_until
             if self.is_relayed:
-                large = [self._begin_frame(sum(map(len, large)), math.inf if count else fresh_until), *large]
-            self._keep([memoryview(piece) for piece in large])
+                large, fresh_until = [self._begin_frame(sum(map(len, large)), fresh_until), *large], math.inf
+            self.keep(large, fresh_until)
 
     def _begin_frame(self, size: int, fresh_until: float) -> bytes:
         """A frame that still waits in the outbox goes first, and this way."""
@@ -160,11 +177,11 @@ class Socket(_sockets.Socket):
     def keep_rest(self, rest: bytes | memoryview) -> None:
         """Of what `send` was given. Under TLS, that is encrypted already."""
         self._is_encrypted = True
-        self._keep([memoryview(rest)])
+        self.keep([rest])
 
     def take_unsent(self) -> bytes:
         """Returns what the kernel has not taken, which will then not be sent."""
-        unsent = b"".join(self._unsent)
+        unsent = b"".join([piece for piece, _ in self._unsent])
         self._drop_unsent()
         return unsent
 
@@ -180,6 +197,10 @@ class Socket(_sockets.Socket):
             self.release()
             self.raw.close()
 
+    def abort(self, cause: str) -> None:
+        metrics.DROPPED_CONNECTIONS.labels(cause).inc()
+        self.close()
+
     def release(self) -> None:
         """As `close`, but the socket and its session stay open for whoever has taken them."""
         self.read_with(None)
@@ -192,10 +213,11 @@ class Socket(_sockets.Socket):
             asyncio.get_running_loop().remove_writer(self.descriptor)
         self.unsent_bytes, self._unsent = 0, []
 
-    def _keep(self, pieces: list[memoryview]) -> None:
+    def keep(self, pieces: Sequence[bytes | memoryview], fresh_until: float = math.inf) -> None:
+        """Sends them when the kernel has room. Only the first may state an age."""
         if not self.closed:
             was_clear = not self._unsent
-            self._unsent += pieces
+            self._unsent += [(memoryview(piece), math.inf if at else fresh_until) for at, piece in enumerate(pieces)]
             self.unsent_bytes += sum(map(len, pieces))
             if was_clear:
                 asyncio.get_running_loop().add_writer(self.descriptor, self._flush)
@@ -205,14 +227,20 @@ class Socket(_sockets.Socket):
         unsent, goal = self._unsent, self.unsent_bytes - _FLUSHED_BYTES
         try:
             while unsent and self.unsent_bytes > goal:
-                if self.tls is not None and not self._is_encrypted:
-                    self._encrypt_first(self.tls)
-                sent = self.raw.send(unsent[0][:_FLUSHED_BYTES], socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+                if (is_dated := unsent[0][1] < math.inf) and not self.has_room():
+                    break
+                if is_dated or (self.tls is not None and not self._is_encrypted):
+                    self._prepare_first()
+                first = unsent[0][0]
+                sent = self.raw.send(first[:_FLUSHED_BYTES], socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
                 self.unsent_bytes -= sent
-                self._is_encrypted = is_cut = sent < len(unsent[0])
-                unsent[:1] = [unsent[0][sent:]] if is_cut else []
+                self._is_encrypted = is_cut = sent < len(first)
+                unsent[:1] = [(first[sent:], math.inf)] if is_cut else []
         except BlockingIOError:
             pass
+        except frames.Outdated:
+            self.abort("outdated")
+            return
         except OSError:
             self.close()
             return
@@ -220,11 +248,15 @@ class Socket(_sockets.Socket):
             asyncio.get_running_loop().remove_writer(self.descriptor)
             self.on_congestion(False)
 
-    def _encrypt_first(self, tls: Session) -> None:
-        content, later = self._unsent[0][:_ENCRYPTED_BYTES], self._unsent[0][_ENCRYPTED_BYTES:]
-        records = memoryview(tls.encrypt(content))
-        self._unsent[:1] = [records, later] if later else [records]
-        self.unsent_bytes += len(records) - len(content)
+    def _prepare_first(self) -> None:
+        first, fresh_until = self._unsent[0]
+        ready, later = first[:_ENCRYPTED_BYTES], first[_ENCRYPTED_BYTES:]
+        if fresh_until < math.inf:
+            ready = memoryview(frames.as_of(uptime(), bytes(ready), fresh_until))
+        if self.tls is not None:
+            ready = memoryview(self.tls.encrypt(ready))
+        self._unsent[:1] = [(ready, math.inf), (later, math.inf)] if later else [(ready, math.inf)]
+        self.unsent_bytes += len(ready) + len(later) - len(first)
         self._is_encrypted = True
 
     def on_input(self, data: bytes | None) -> None:
