@@ -37,27 +37,17 @@ def cut_off(node):
     node.view.meta._store, node.view._follow = CutOff(node.view.meta._store), lambda changes: None
 
 
-async def test_a_coordinator_without_the_store_is_replaced_and_reports_to_its_successor(fleet, monkeypatch):
-    monkeypatch.setattr("kestrel.control.agent._SUCCESSION_S", 600)  # However busy the machine is.
+async def test_a_coordinator_without_the_store_is_replaced_and_reports_to_its_successor(fleet):
     await fleet.add(*(f"n{index}" for index in range(4)))
     old = fleet.nodes[(await fleet.settled()).coordinator]
     cut_off(old)
 
     async def reports_to_another():
-        assert old.control.may_miss_changes
         status = await old.control.status(all_nodes=True)
         is_up = any(node.name == old.name and node.state == "up" for node in status.nodes)
         return is_up and status.answered_by == status.coordinator != old.name and old.control.coordinator is None
 
     await eventually(reports_to_another)
-
-
-async def test_no_node_can_miss_a_change_while_all_lack_the_store(fleet):
-    await fleet.add(*(f"n{index}" for index in range(3)))
-    await fleet.settled()
-    for node in fleet.nodes.values():
-        cut_off(node)
-    await eventually(lambda: not any(node.control.may_miss_changes for node in fleet.nodes.values()))
 
 
 def test_a_node_finds_a_new_stripe_through_the_replicas_of_its_home(monkeypatch):

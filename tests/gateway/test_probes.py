@@ -16,7 +16,7 @@ def node():
     return SimpleNamespace(
         api=None,
         certificates=None,
-        network=None,
+        network=SimpleNamespace(handle=lambda *_, **__: None),
         leaders=None,
         view=None,
         control=SimpleNamespace(leaving=False, troubles=None),

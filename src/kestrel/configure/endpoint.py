@@ -31,7 +31,6 @@ class _Order(Change, frozen=True):
 
 
 def install(node: Host) -> None:
-    types.install(node)
     if node.api is not None:
         node.api.route("POST", "/v1/settings", partial(_post, node), body_bytes=16 * limits.KIB)
         node.api.route("GET", "/v1/settings", partial(_get, node))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 from functools import partial
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -14,12 +15,12 @@ from kestrel.cluster.records import MEMBERS, Member
 from kestrel.cluster.view import ClusterView
 from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_BYTES, TYPE_NAME
 from kestrel.errors import Invalid, Unavailable
-from kestrel.http.api import Access
+from kestrel.http.api import Access, Api
 from kestrel.http.messages import Request, Response, json_response
+from kestrel.ingest.types import ClusterTypes
 from kestrel.meta import codec
 from kestrel.net.dial import has_stopped
 from kestrel.net.rpc import Network
-from kestrel.serving.host import Host
 from kestrel.topics import topic
 
 WAIT_S = 5.0
@@ -34,18 +35,26 @@ class AwaitTypes(Struct, frozen=True):
     types: tuple[str, ...]
 
 
-def install(node: Host) -> None:
-    node.network.handle(AwaitTypes, partial(_await_types, node), stoppable=True)
+class Host(Protocol):
+    view: ClusterView
+    network: Network
+    api: Api | None
+
+
+def install(node: Host, types: ClusterTypes) -> None:
+    node.network.handle(AwaitTypes, partial(_await_types, node, types), stoppable=True)
     if node.api is not None:
-        node.api.route("GET", "/v1/types", partial(_get, node), Access.ANY_TOKEN)
+        node.api.route("GET", "/v1/types", partial(_get, types), Access.ANY_TOKEN)
 
 
-async def _get(node: Host, request: Request) -> Response:
-    """An import rejects rows by this list, so it comes from the store if that can be had."""
-    if not node.view.meta.problem:
-        with contextlib.suppress(Unavailable):
-            await changes.read(node.view)
-    return json_response({"types": [*BUILT_IN_TYPES, *changes.added_types(node.view)]})
+async def _get(types: ClusterTypes, request: Request) -> Response:
+    """An import rejects rows by this list, so it is whole or not given."""
+    if (added := await types.find()) is None:
+        raise Unavailable(
+            "this gateway reaches neither the metadata store nor enough other nodes, so it can't tell which types "
+            "have been added; see `kestrel status`, or use another gateway"
+        )
+    return json_response({"types": [*BUILT_IN_TYPES, *added]})
 
 
 def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[str, ...]:
@@ -78,7 +87,8 @@ async def tell_gateways(view: ClusterView, network: Network, types: tuple[str, .
     return [member.name for member, takes in zip(gateways, answers, strict=True) if not takes]
 
 
-async def _await_types(node: Host, request: AwaitTypes) -> bool:
+async def _await_types(node: Host, types: ClusterTypes, request: AwaitTypes) -> bool:
+    types.hear(request.types)
     for _ in range(round(WAIT_S / _LOOK_EVERY_S)):
         if {*changes.added_types(node.view)}.issuperset(request.types):
             return True

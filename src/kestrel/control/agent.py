@@ -56,8 +56,6 @@ HURRY = threading.Event()
 _ASK_S = 1.0
 _LONGEST_PATIENCE_S = 30.0
 _SOON_S = 0.05
-_SUCCESSION_S = 10.0
-"""By then, any node that has the metadata store has replaced a coordinator that lacks it."""
 _MISSED_BEFORE_WARNING = 3
 _USAGE_EVERY_S = 2.0
 
@@ -96,8 +94,6 @@ class Control:
         self._name = node.config.name
         self._run = secrets.token_hex(4)
         self._leaving = False
-        self._storeless_since = math.inf
-        """Since then, the coordinator has said in every answer that it lacks the store."""
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
         self._speed = Speedometer()
@@ -123,11 +119,6 @@ class Control:
     @property
     def leaving(self) -> bool:
         return self._leaving
-
-    @property
-    def may_miss_changes(self) -> bool:
-        """This node lacks the metadata store, and others may have it. A coordinator that alone lacks it is replaced."""
-        return bool(self._view.meta.problem) and time.monotonic() < self._storeless_since + _SUCCESSION_S
 
     async def run(self) -> None:
         self._view_changed()
@@ -252,12 +243,11 @@ class Control:
         try:
             reply = await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())
         except Unavailable as error:
-            self._missed, self._storeless_since = self._missed + 1, math.inf
+            self._missed += 1
             if self._missed == _MISSED_BEFORE_WARNING:
                 log.warning("can't report to the coordinator: %s", error)
             return None
         self._missed = 0
-        self._storeless_since = min(self._storeless_since, time.monotonic()) if reply.lacks_store else math.inf
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s

@@ -16,6 +16,7 @@ from kestrel import resources
 from kestrel.cluster.acknowledged import Acknowledged
 from kestrel.cluster.changes import added_types
 from kestrel.cluster.config import Role
+from kestrel.configure import types
 from kestrel.errors import Conflict, Unavailable
 from kestrel.gateway import issuing, openapi, retiring
 from kestrel.gateway.balance import Balance
@@ -37,7 +38,7 @@ from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.spreading import Spreading
 from kestrel.ingest.stated_clocks import StatedClocks
-from kestrel.ingest.types import StoredTypes
+from kestrel.ingest.types import ClusterTypes
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
@@ -60,7 +61,8 @@ class Front:
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
-        self._types = StoredTypes(node.view, lambda: node.control.may_miss_changes)
+        self._types = ClusterTypes(node.view, node.network)
+        types.install(node, self._types)
         self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/livez", _liveness, Access.PUBLIC, probe=lambda: _LIVE)

@@ -21,7 +21,7 @@ from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
 from kestrel.ingest import surges
 from kestrel.ingest.dispatch import PartitionBatch
-from kestrel.ingest.rejections import Cause, Rejections, cause_of, causes_of, text_in_chunks
+from kestrel.ingest.rejections import Cause, Rejections, causes_of, may_be_added, text_in_chunks
 from kestrel.ingest.types import TypesRead, already
 from kestrel.partition.submit import MOVED, Outcome, Positions, Result
 from kestrel.settings import Settings
@@ -71,7 +71,7 @@ class Invalid:
         if self.written:
             codes[:] = _UNCONFIRMED
             return _NONE_INVALID
-        codes[[index for index, reason in self.listed if cause_of(reason) == "type"]] = Outcome.REFUSED
+        codes[[index for index, reason in self.listed if may_be_added(reason)]] = Outcome.REFUSED
         others = [each for each in self.listed if not codes[each[0]]]
         return Invalid(causes_of(others), others)
 
@@ -137,7 +137,7 @@ class RequestGroup:
         """
         self._context, self.exchanges, self._counts, self._invalid = context, exchanges, counts, invalid
         self._chunks = chunks
-        self._mistyped = {index for index, its in invalid.items() if any(each.name == "type" for each in its.causes)}
+        self._mistyped = {index for index, its in invalid.items() if any(each.may_be_added for each in its.causes)}
         """The unanswered requests that have an unknown type."""
         self._types = context.added_types() if types is None else types
         self.types_read = context.read_types() if self._mistyped else None

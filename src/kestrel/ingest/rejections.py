@@ -20,6 +20,7 @@ from msgspec import Struct
 from kestrel import limits, metrics
 from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.decode import Body, Chunk
+from kestrel.counting.types import TYPE_NAME
 from kestrel.errors import KestrelError, Overloaded
 from kestrel.http.messages import Caller
 from kestrel.storage.disk import sync_path
@@ -39,6 +40,8 @@ _TICK_S = 2.0
 _LATELY_TICKS = 150
 _LINE = re.compile(rb"\S[^\n]*")
 _ARRAY = re.compile(rb"\s*\[")
+_UNKNOWN_TYPE = re.compile(rf'type "(?:{TYPE_NAME.pattern}|[a-z0-9_]*\\u00[3567][\w\\]*(?:\.\.\.)?)" is unknown')
+"""The reason quotes the name as it was sent. With escapes, a legal one may be too long to be quoted whole."""
 _CAUSES = {field: field for field in (*TEXT_FIELDS, "type", "time")} | {"the": "size"}
 
 
@@ -78,6 +81,8 @@ class Cause:
     count: int = 0
     run_together: bool = False
     """Some line has more than one value."""
+    may_be_added: bool = False
+    """Some event has an unknown type whose name is legal."""
 
 
 class _File(Struct):
@@ -179,6 +184,11 @@ def cause_of(reason: str) -> str:
     return _CAUSES.get(reason.partition(" ")[0], "syntax")
 
 
+def may_be_added(reason: str) -> bool:
+    """Whether the event is invalid for a type that a cluster could have."""
+    return bool(_UNKNOWN_TYPE.match(reason))
+
+
 def causes_of(invalid: Iterable[tuple[int, str]]) -> list[Cause]:
     """Groups a request's invalid events, given as (index, reason) in order. There are at most a dozen causes."""
     causes: dict[str, Cause] = {}
@@ -187,6 +197,8 @@ def causes_of(invalid: Iterable[tuple[int, str]]) -> list[Cause]:
             causes[name] = Cause(name, index, reason)
         causes[name].count += 1
         causes[name].run_together |= reason.startswith("more follows")
+        if name == "type" and not causes[name].may_be_added:
+            causes[name].may_be_added = may_be_added(reason)
     return [*causes.values()]
 
 
