@@ -1,11 +1,17 @@
-# Bug 768: nodes log `Fatal error on SSL protocol` (open)
+# Bug 768: nodes logged `Fatal error on SSL protocol`
 
-Found by a model that wrote none of the code, mostly in overload. No answer was wrong, and no traceback could be found afterwards.
+Found by a model that wrote none of the code, mostly in overload. No answer was wrong. A later run kept the traceback: uvloop's `_do_read` wrote to a closed transport.
 
-**What is known.** uvloop 0.24.0 logs those words for any exception but `OSError` while it writes or reads under TLS. That includes one from our own
-`data_received`. So filtering the line could hide a real bug, and it stays.
+**Cause.** If `create_connection` is cancelled just after it has sent its first TLS record, uvloop 0.24.0 closes the socket without telling its TLS layer.
+If the server has answered within that one iteration, the handshake completes and writes on. The protocol then never hears `connection_lost`.
+The likely caller is a request to etcd that timed out on a slow loop. The log doesn't say.
 
-**What did not reproduce it.** Writing on, 5 bytes or 256 KiB at a time, in the turn in which the peer resets. And 2,133 connections between bare
-uvloop protocols that wrote, closed, aborted and cancelled their dials at random. An overloaded cluster was not tried.
+**Fix.** Nodes and serving processes run on a loop (`net/loop.py`) that passes such a cancellation on three iterations later. The caller doesn't wait for that.
 
-**Test.** None, for lack of a reproduction. The traceback under the line would name the cause.
+**Other options.** Filtering the line could hide a real bug, since uvloop logs the same words for errors in `data_received`. A change in `net/dial.py` would miss aiohttp.
+
+**Wrong guesses.** Writing on while the peer resets. And 2,133 connections that wrote, closed, aborted and cancelled their dials at random did not show it.
+
+**Cost.** One more task for each outgoing connection.
+
+**Test.** `tests/net/test_loop.py` cancels in each of eight iterations. On plain uvloop, the second gives that very line.

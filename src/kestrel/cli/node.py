@@ -118,7 +118,9 @@ def run(args: argparse.Namespace) -> int:
         launching.require_free(config.host, config.peer_port)
         import uvloop
 
-        uvloop.run(_serve(config))
+        from kestrel.net.loop import Loop
+
+        uvloop.run(_serve(config), loop_factory=Loop)
     return 0
 
 

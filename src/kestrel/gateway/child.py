@@ -17,6 +17,7 @@ import uvloop
 from kestrel.callbacks import fail_on_callback_errors
 from kestrel.gateway.briefing import Briefing, Line, Report, Setup, read_setup
 from kestrel.logs import start_logging
+from kestrel.net.loop import Loop
 
 _PR_SET_PDEATHSIG = 1
 
@@ -33,7 +34,9 @@ def run(start: Start, line: str, handover: str, channel: str) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
     gc.set_threshold(10_000, 10, 1000)  # In a flood of reads, a rarer collection took 1.7 CPU-seconds.
-    uvloop.run(_serve(start, *(socket.socket(fileno=int(each)) for each in (line, handover, channel))))
+    uvloop.run(
+        _serve(start, *(socket.socket(fileno=int(each)) for each in (line, handover, channel))), loop_factory=Loop
+    )
 
 
 async def _serve(start: Start, line: socket.socket, end: socket.socket, channel: socket.socket) -> None:
