@@ -20,7 +20,10 @@ A request for spend registers each answer as it comes, and drops them all when i
 
 A read of counts that is refused for its cursor left its pieces too, and now drops them.
 
-A reply that is on its way when its call is given up is still held for the 30 s, as are those of a gateway that dies.
+That left a reply that is on its way when its call is given up, and those of a gateway that dies. Only the leader knows of them.
+It already heard when a call was given up or a connection ended, so each answer now remembers its caller (`net/callers.py`).
+One whose caller has left is dropped as soon as its room is needed. Dropping it at once would cut a download whose gateway had only lost a connection.
+This costs one small object for each call between nodes; not timed.
 
 ## Wrong guesses
 
@@ -30,4 +33,4 @@ They did turn up bugs [701](bug-701-large-rates-in-the-dashboards-worker.md) and
 
 ## Test
 
-`tests/billing/test_unread_spend.py`
+`tests/billing/test_unread_spend.py` and `tests/billing/test_unread_replies.py`

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
+from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
@@ -22,6 +23,7 @@ from kestrel.errors import Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec, frames
 from kestrel.net.admission import Admission, Origin
+from kestrel.net.callers import Caller
 from kestrel.net.frames import Frame, Kind, Malformed
 from kestrel.topics import topic_of
 
@@ -239,6 +241,8 @@ class Accepted(Connection):
         self.request_bytes = 0
         self.stoppable: dict[int, asyncio.Task[None]] = {}
         """The handlers that end when their callers leave, by call."""
+        self.callers = WeakValueDictionary[int, Caller]()
+        """By call, while its handler runs or has kept its caller."""
         self._changed = changed
         self._deliver = receive
 
@@ -252,6 +256,8 @@ class Accepted(Connection):
         super().connection_lost(exc)
         for task in self.stoppable.values():
             task.cancel()
+        for caller in self.callers.values():
+            caller.has_left = True
         self._changed(self, False)
 
     def pause_writing(self) -> None:
@@ -313,10 +319,11 @@ class Dialled(Connection):
         try:
             self.write(Kind.REQUEST, topic, call, body)
             return await reply
+        except (asyncio.CancelledError, Unconfirmed):
+            self.write(Kind.CANCEL, topic, call, b"")
+            raise
         finally:
             timer.cancel()
-            if not reply.done() or reply.cancelled() or isinstance(reply.exception(), Unconfirmed):
-                self.write(Kind.CANCEL, topic, call, b"")
             del self.calls[call], reply  # Its exception's traceback would keep all callers' data in a cycle.
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -10,6 +10,7 @@ from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unrea
 from kestrel.keyring import Keyring
 from kestrel.net import codec
 from kestrel.net.admission import Admission, Unchecked
+from kestrel.net.callers import Caller, set_caller
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
 from kestrel.net.dial import dial
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
@@ -228,12 +229,15 @@ class Network:
             request = codec.decode(frame.body, request_type)
             connection.requests += 1
             connection.request_bytes += len(frame.body)
-            task = asyncio.create_task(self._answer(connection, frame, handler, request))
+            caller = connection.callers[frame.call] = Caller()
+            task = asyncio.create_task(self._answer(connection, frame, caller, handler, request))
             self._tasks.add(task)
             if frame.topic in self._stoppable:
                 connection.stoppable[frame.call] = task
             task.add_done_callback(partial(self._forget, connection, frame.call, len(frame.body)))
         elif frame.kind == Kind.CANCEL:
+            if gone := connection.callers.get(frame.call):
+                gone.has_left = True
             if stopped := connection.stoppable.get(frame.call):
                 stopped.cancel()
         else:
@@ -258,8 +262,14 @@ class Network:
         raise Unreachable(f"node {self.name} does not serve this request: it is starting, or has another role")
 
     async def _answer(
-        self, connection: Accepted, frame: Frame, handler: Callable[[Any], Awaitable[Any]], request: object
+        self,
+        connection: Accepted,
+        frame: Frame,
+        caller: Caller,
+        handler: Callable[[Any], Awaitable[Any]],
+        request: object,
     ) -> None:
+        set_caller(caller)
         try:
             reply = codec.for_peer(await handler(request), connection.origin.level)
             connection.write(Kind.REPLY, frame.topic, frame.call, _encode(reply))
@@ -268,8 +278,10 @@ class Network:
 
     async def _call_self(self, topic: int, request: object, timeout: float) -> Any:
         _, handler = self._handler(topic)
+        caller = Caller()
 
         async def outcome() -> tuple[Any, KestrelError | None]:
+            set_caller(caller)
             try:
                 return await handler(request), None
             except Exception as error:
@@ -278,6 +290,10 @@ class Network:
         task = self._spawn(outcome())
         try:
             await asyncio.wait([task], timeout=timeout)
+            caller.has_left = not task.done()
+        except asyncio.CancelledError:
+            caller.has_left = True
+            raise
         finally:
             if topic in self._stoppable:
                 task.cancel()

@@ -3,10 +3,12 @@
 import asyncio
 import secrets
 from collections import Counter, deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from kestrel import limits
 from kestrel.errors import Overloaded, Unavailable
+from kestrel.net.callers import Caller, current_caller
 
 FORGET_AFTER_S = 2 * limits.STALLED_READER_S
 _SHARES = 4
@@ -17,6 +19,8 @@ class _Answer:
     advertiser: str
     pieces: deque[bytes]
     timer: asyncio.TimerHandle
+    caller: Caller
+    """Of the last call for it, or for one of its pieces."""
 
 
 class HeldAnswers:
@@ -29,22 +33,33 @@ class HeldAnswers:
             sizes[answer.advertiser] += sum(map(len, answer.pieces))
         return sizes
 
+    def _make_room(self, fits: Callable[[], bool]) -> bool:
+        """An answer whose caller has left stays until its room is needed, since it may only have lost a connection."""
+        abandoned = [ticket for ticket, answer in self._answers.items() if answer.caller.has_left]
+        while not fits():
+            if not abandoned:
+                return False
+            self.drop(abandoned.pop(0))
+        return True
+
     def check_room(self, advertiser: str) -> None:
         """Before the work is done. An advertiser that holds little is let in, since its answer may be small."""
-        if self._sizes()[advertiser] >= limits.HELD_ANSWER_BYTES // _SHARES:
+        if not self._make_room(lambda: self._sizes()[advertiser] < limits.HELD_ANSWER_BYTES // _SHARES):
             raise Overloaded("this advertiser's earlier large answers are still being read; try again after them")
 
     def hold(self, advertiser: str, pieces: list[bytes]) -> int:
-        if self._answers and self._sizes().total() + sum(map(len, pieces)) > limits.HELD_ANSWER_BYTES:
+        most = limits.HELD_ANSWER_BYTES - sum(map(len, pieces))
+        if not self._make_room(lambda: not self._answers or self._sizes().total() <= most):
             raise Overloaded("too many large answers are still being read; try again shortly")
         ticket = secrets.randbits(62)
-        self._answers[ticket] = _Answer(advertiser, deque(pieces), self._timer(ticket))
+        self._answers[ticket] = _Answer(advertiser, deque(pieces), self._timer(ticket), current_caller())
         return ticket
 
     def take(self, ticket: int) -> bytes:
         if (answer := self._answers.get(ticket)) is None:
             raise Unavailable("the rest of the answer is gone: it was fetched too slowly, or its node restarted")
         self.keep(ticket)
+        answer.caller = current_caller()
         piece = answer.pieces.popleft()
         if not answer.pieces:
             self.drop(ticket)
