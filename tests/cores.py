@@ -1,9 +1,17 @@
-"""Makes processes short of CPU."""
+"""Makes processes short of CPU, or keeps other tests from doing that."""
 
 import contextlib
 import os
 
 import psutil
+
+AT_ORDINARY_PRIORITY = """
+import os
+from kestrel.workers import priority
+
+priority.become_idle = os.nice = lambda *_: None
+"""
+"""Startup code for nodes whose replays take seconds of CPU. At idle priority, they get only what other tests leave."""
 
 
 def confine(pid, cores):

@@ -16,6 +16,15 @@ def waits(cluster, timeout="2m"):
     return cluster.cli("cluster", "wait", "--timeout", timeout, timeout=200)
 
 
+def first_obstacle(cluster):
+    """After the nodes' next reports, which every wait needs first. Empty if the wait names none."""
+    command = [*KESTREL, "cluster", "wait", "--timeout", "1m", "--dir", str(cluster.dir)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as wait:
+        obstacle = next((line for line in wait.stdout if "Waiting" in line and "has not reported" not in line), "")
+        wait.kill()
+    return obstacle
+
+
 def settles(cluster):
     result = waits(cluster)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -152,7 +161,8 @@ def test_wait_waits_for_a_cluster_that_is_down_altogether(start_cluster, everyth
 def test_a_store_that_is_stopped_full_or_empty_fails_wait_status_and_the_metric(start_cluster, tmp_path):
     def is_blamed():
         result = waits(cluster, "1s")
-        assert result.returncode == 1 and "metadata store" in result.stderr, result.stdout + result.stderr
+        assert result.returncode == 1, result.stdout + result.stderr
+        assert "metadata store" in (first_obstacle(cluster) if "has not reported" in result.stderr else result.stderr)
         wait_until(lambda: not all(metric(cluster, "metadata_usable", node) for node in range(3)), "the metric")
         wait_until(lambda: cluster.status()["state"] != "healthy", "status to change")
 

@@ -7,7 +7,8 @@ import pytest
 from kestrel.client import Client
 from tests.backup import story
 from tests.cluster import event, wait_until
-from tests.known_bugs.clusters import QUICK, order, polls
+from tests.cores import AT_ORDINARY_PRIORITY
+from tests.known_bugs.clusters import QUICK, order, polls, with_startup_code
 from tests.serving.reading import MINUTE, ok, this_minute
 
 PLUGIN = """
@@ -39,7 +40,7 @@ FAILURES = "hangs", "raises", "crashes", "returns nothing"
 @pytest.fixture
 def start(start_cluster, tmp_path, monkeypatch):
     (tmp_path / "frail.py").write_text(PLUGIN)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("PYTHONPATH", with_startup_code(tmp_path, AT_ORDINARY_PRIORITY)["PYTHONPATH"])
     monkeypatch.setenv("KESTREL_PLUGINS", "frail")
     return start_cluster
 

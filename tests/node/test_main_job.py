@@ -1,6 +1,5 @@
 """The main job on three real nodes, under load, against a recount of what the senders were told is saved."""
 
-import contextlib
 import itertools
 import random
 import threading
@@ -8,13 +7,26 @@ import time
 from collections import Counter
 from http.client import HTTPException
 
-import psutil
 import pytest
 
 from kestrel.times import parse_minute
 from tests.cluster import event, wait_until
+from tests.known_bugs.clusters import with_startup_code
 
 ADVERTISERS = [f"a{number}" for number in range(6)]
+HOLDING_STEPS = """
+import os, time
+from kestrel.workers import wire
+
+unpack = wire.unpack
+
+def once_released(job):
+    while os.path.exists({flag!r}) and "step" in open("/proc/self/cmdline").read().split(chr(0)):
+        time.sleep(0.05)
+    return unpack(job)
+
+wire.unpack = once_released
+"""
 
 
 class Load:
@@ -81,19 +93,12 @@ class Load:
         assert served() == expected
 
 
-def step_workers(cluster, node):
-    found = []
-    for child in psutil.Process(cluster.pid(node)).children():
-        with contextlib.suppress(psutil.NoSuchProcess):  # Other workers end when they are idle.
-            found += [child] * ("step" in child.cmdline())
-    return found
-
-
-def test_last_provisional_counts_equal_first_exact_counts(start_cluster):
+def test_last_provisional_counts_equal_first_exact_counts(start_cluster, tmp_path, monkeypatch):
+    hold = tmp_path / "hold"
+    monkeypatch.setenv("PYTHONPATH", with_startup_code(tmp_path, HOLDING_STEPS.format(flag=str(hold)))["PYTHONPATH"])
     cluster = start_cluster("--lateness", "20s", "--partitions", "2")
     with Load(cluster, late_by_ms=10_000) as load:
         load.wait_for_more()
-        wait_until(lambda: all(step_workers(cluster, cluster.leader(each)) for each in range(2)), "the first steps")
         minute = int(time.time()) // 60
         time.sleep((minute + 1) * 60 + 3 - time.time())
 
@@ -101,13 +106,10 @@ def test_last_provisional_counts_equal_first_exact_counts(start_cluster):
         return [load.windows(name, index % 3)[minute - load.first] for index, name in enumerate(ADVERTISERS)]
 
     # Holding the slow path keeps the window closed and provisional for long enough to be read.
-    slow_paths = [worker for node in range(3) for worker in step_workers(cluster, node)]
-    for process in slow_paths:
-        process.suspend()
+    hold.touch()
     wait_until(lambda: all(window["closed"] for window in windows()), "the window to close")
     last = windows()
-    for process in slow_paths:
-        process.resume()
+    hold.unlink()
     wait_until(lambda: all(window["kind"] == "exact" for window in windows()), "the cutover")
     for before, after in zip(last, windows(), strict=True):
         assert (before["kind"], after["cause"]) == ("provisional", "close")

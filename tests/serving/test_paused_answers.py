@@ -36,6 +36,7 @@ class Pauses:
     def __init__(self, cluster, folder):
         self.cluster, self._flag, self.minute = cluster, folder / "pause", this_minute()
         cluster.restart(0, env=with_startup_code(folder, PAUSING.format(flag=str(self._flag))))
+        wait_until(lambda: cluster.get("/healthz", node=0).status == 200, "the node to start")
         save(cluster, clicks(1, self.minute))
 
     def counts(self, minutes=1, more=""):
