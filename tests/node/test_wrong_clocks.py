@@ -208,3 +208,13 @@ def test_after_a_long_stop_a_cluster_waits_for_right_clocks_or_an_operators_word
         assert read(cluster, start, start + MINUTE)["stale"]
         wall.set(8 * DAY)
         wait_until(lambda: not read(cluster, start, start + MINUTE)["stale"], "fresh answers")
+
+
+def test_a_backup_through_a_gateway_whose_clock_is_ahead_names_no_time_to_come(tmp_path):
+    with Cluster(tmp_path / "cluster", *FLAGS) as cluster:
+        fit(cluster, tmp_path)[0].set(60 * MINUTE)
+        for index in range(3):
+            reply = wait_until(
+                lambda at=index: (got := cluster.get("/v1/backup", node=at)).status == 200 and got, "200"
+            )
+            assert reply.json()["time"] <= time.time() * 1000

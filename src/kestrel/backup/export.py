@@ -18,6 +18,7 @@ from kestrel.cluster.mirror import by_key
 from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
+from kestrel.epochs.progress import AskTime
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.files.transfer import Urgency
 from kestrel.http.messages import Request, Response, json_response
@@ -65,8 +66,16 @@ async def stored_orders(node: Host) -> list[Order]:
     return found
 
 
+async def _surely_past(node: Host) -> int:
+    """After a restore, events are sent again from this time. So it may be early, but never late."""
+    own = times.now_ms()
+    if node.api and node.api.clock_bounds().span_ms()[0] >= own:
+        return own
+    return min(own, await node.leaders.call(0, AskTime(0), int))
+
+
 async def _get_outline(node: Host, request: Request) -> Response:
-    view, began = node.view, times.now_ms()
+    view, began = node.view, await _surely_past(node)
     positions = await node.leaders.each(AskPosition, int)
     revoked = [each for item in await view.meta.list(REVOKED) for each in revocations.ids_in(item)]
     await view.fetch(CLUSTER)
