@@ -6,7 +6,8 @@ from kestrel.counting.reference import amount_of
 
 PLAIN = r"(?:0|[1-9][0-9]{0,8})(?:\.[0-9]+)?"
 """Most of what a sum takes as it is."""
-_EITHER = re.compile(r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}")
+EITHER = r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}"
+"""Its mark may be decimal, or group thousands."""
 _SPACES = " \u00a0\u202f\u2009'\u2019"
 _SPELLINGS = {
     mark: re.compile(
@@ -27,7 +28,7 @@ def is_written_amount(text: str) -> bool:
 
 def plain(text: str, among_decimal_commas: bool) -> str:
     """The amount as a sum takes it. Raises `ValueError`, with the rest of a sentence about `text`."""
-    if _EITHER.fullmatch(text) and ("," in text or among_decimal_commas):
+    if re.fullmatch(EITHER, text) and ("," in text or among_decimal_commas):
         raise ValueError(f"is ambiguous; write {re.sub('[.,]', '', text)} or {text.replace(',', '.')}0")
     if amount_of(text) is None and (found := _SPELLINGS["."].fullmatch(text) or _SPELLINGS[","].fullmatch(text)):
         whole = re.sub("[^0-9]", "", found["whole"]).lstrip("0") or "0"

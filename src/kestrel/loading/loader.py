@@ -138,7 +138,9 @@ class Loader:
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
         if source.mapping.measured and not self._claimant:
-            events, reasons = await asyncio.to_thread(fitted, events, source.mapping, part.flaws, part.columns)
+            events, reasons = await asyncio.to_thread(
+                fitted, events, source.mapping, part.flaws, part.columns, part.commas
+            )
             events = events.without(reasons)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):

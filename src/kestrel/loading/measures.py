@@ -10,7 +10,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -22,6 +22,7 @@ from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
 from kestrel.errors import NotFound, Unavailable
 from kestrel.loading import amounts, values
+from kestrel.loading.commas import DecimalCommas
 from kestrel.loading.jsonrows import changed
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.members import Members, mend_half_pairs
@@ -61,24 +62,30 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
 
 
 def fitted(
-    events: Events, mapping: Mapping, flaws: dict[int, str], columns: Collection[str] = ()
+    events: Events,
+    mapping: Mapping,
+    flaws: dict[int, str],
+    columns: Collection[str] = (),
+    commas: DecimalCommas | None = None,
 ) -> tuple[Events, dict[int, str]]:
     """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`."""
     flawed = np.flatnonzero(np.isin(events.lines, [*flaws])).tolist()
     reasons = {index: flaws[int(events.lines[index])] for index in flawed}
     if not (mapping.measured and len(events.lines)):
         return events, reasons
-    members = Members(mend_half_pairs(events.json)[0], arrays=False)
+    members, cells = _cells(events, mapping, columns)
+    if (shows_commas := _show_commas(cells, mapping)) and commas:
+        commas.note()
     changes = defaultdict[int, dict[str, str | None]](dict)
-    for field in sorted(mapping.measured):
-        rows = members.rows[named := _members_for(field, members, mapping, columns)]
+    for field, named, raw, is_summed in cells:
+        rows = members.rows[named]
         is_loose = np.zeros(len(events.lines), np.bool_)
         is_loose[rows] = ~members.are_named(named, field)
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
-        raw, is_summed = members.column(named, take=False), _are_summed(events, field, mapping)
-        grouped = raw.filter(is_summed & mask_of(pc.match_substring_regex(raw, r",|\..*\."))).unique().to_pylist()
-        has_commas = any(amounts.has_decimal_comma(_text(each, mapping) or "") for each in grouped)
+        has_commas = shows_commas
+        if commas and not has_commas and (is_undecided := _are_undecided(raw, is_summed)).any():
+            has_commas = commas.are_elsewhere(int(events.lines[is_undecided.argmax()]))
         needs_look = is_loose | (is_summed & has_commas) | _are_odd(raw, field, is_summed, mapping)
         for row, value in zip(np.flatnonzero(needs_look).tolist(), raw.filter(needs_look).to_pylist(), strict=True):
             text = None if value is None else _text(value, mapping)
@@ -91,6 +98,42 @@ def fitted(
                     changes[row][field] = text
     sound = {row: change for row, change in changes.items() if row not in reasons}
     return changed(events, sound), reasons
+
+
+def shows_decimal_commas(events: Events, mapping: Mapping, columns: Collection[str]) -> bool:
+    return bool(len(events.lines)) and _show_commas(_cells(events, mapping, columns)[1], mapping)
+
+
+class _Cells(NamedTuple):
+    field: str
+    named: Integers
+    raw: pa.Array
+    is_summed: Mask
+
+
+def _cells(events: Events, mapping: Mapping, columns: Collection[str]) -> tuple[Members, list[_Cells]]:
+    members, cells = Members(mend_half_pairs(events.json)[0], arrays=False), []
+    for field in sorted(mapping.measured):
+        named = _members_for(field, members, mapping, columns)
+        cells.append(_Cells(field, named, members.column(named, take=False), _are_summed(events, field, mapping)))
+    return members, cells
+
+
+def _show_commas(cells: list[_Cells], mapping: Mapping) -> bool:
+    grouped = (each.raw.filter(each.is_summed & _match(each.raw, r",|\..*\.")).unique().to_pylist() for each in cells)
+    return any(amounts.has_decimal_comma(_text(value, mapping) or "") for each in grouped for value in each)
+
+
+def _are_undecided(raw: pa.Array, is_summed: Mask) -> Mask:
+    """Texts like 750.000, unless another amount's point can only be decimal."""
+    is_either = is_summed & _match(raw, rf'^"\s*{amounts.EITHER}\s*"$')
+    if is_either.any() and (is_summed & ~is_either & _match(raw, r'^"?[\s+0-9,]*\.[0-9]+\s*"?$')).any():
+        return np.zeros_like(is_either)
+    return is_either
+
+
+def _match(raw: pa.Array, pattern: str) -> Mask:
+    return mask_of(pc.match_substring_regex(raw, pattern))
 
 
 def _members_for(field: str, members: Members, mapping: Mapping, columns: Collection[str]) -> Integers:

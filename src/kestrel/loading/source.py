@@ -29,11 +29,13 @@ from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import cleaning, unfitted, w3c
 from kestrel.loading.cleaning import Spelling
+from kestrel.loading.commas import DecimalCommas
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
+from kestrel.loading.measures import shows_decimal_commas
 from kestrel.loading.parquet import Parquet
 from kestrel.loading.rowids import RowIds, unhashed
 from kestrel.loading.rows import Events, Rows, shown
@@ -83,6 +85,7 @@ class Part:
     is_first: bool = False
     columns: tuple[str, ...] = ()
     """Their names, if the file is a table."""
+    commas: DecimalCommas | None = None
 
 
 class Source:
@@ -108,6 +111,13 @@ class Source:
             if stat.S_ISDIR(status.st_mode):
                 raise Invalid(f"{name} is a folder; name its files, as in {os.path.join(name, '*')}")
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
+        self._commas = DecimalCommas(None if self.size is None else self._has_decimal_commas)
+
+    def _has_decimal_commas(self) -> bool:
+        again = Source(self.name, self._layout, self.mapping)
+        again.was_taken = self.was_taken
+        with closing(again.parts()) as parts:
+            return any(shows_decimal_commas(part.convert(), again.mapping, part.columns) for part in parts)
 
     @property
     def warnings(self) -> list[str]:
@@ -165,7 +175,7 @@ class Source:
         is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.columns)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
         columns = tuple(batch.columns) if isinstance(batch, Rows) else ()
-        return Part(last_line, convert, others, flaws, for_digest, is_first, columns)
+        return Part(last_line, convert, others, flaws, for_digest, is_first, columns, self._commas)
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
