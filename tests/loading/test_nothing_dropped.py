@@ -179,7 +179,10 @@ def test_a_rounded_number_is_rejected_in_any_part_of_a_joined_id(read):
     assert (values(result, "id"), "spreadsheet" in result.rejects[2]) == (["7:top"], True)
 
 
-@pytest.mark.parametrize("flag", [("--set", "advertiser=a,campaign=c"), ("--value", "type:1=impression,2=click")])
+@pytest.mark.parametrize(
+    "flag",
+    [("--set", "advertiser=a,campaign=c"), ("--set", "campaign=c,price=0.5"), ("--value", "type:1=impression,2=click")],
+)
 def test_a_list_in_a_flag_that_takes_one_value_is_refused(read, flag):
     result = read(table(event()), *flag)
     assert (result.status, result.events, f"repeat {flag[0]}" in result.message) == (1, [], True)

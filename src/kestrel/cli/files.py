@@ -162,7 +162,7 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
     for flag, given in ("--map", pairs), ("--set", constants):
         meanings: dict[str, str] = {}
         for name, meaning in given:
-            if any(column_key(other) in FIELDS for other in re.findall(r",([^,=]+)=", meaning)):
+            if re.search(r",[^,=]+=", meaning):
                 raise Invalid(f"{flag} {name}={meaning} would be one value; repeat {flag} for each field")
             if meanings.setdefault(_field(name), meaning) != meaning:
                 raise Invalid(f"{flag} names {_field(name)} twice; keep one")

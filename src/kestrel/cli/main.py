@@ -12,6 +12,7 @@ import sys
 import warnings
 from collections.abc import Sequence
 from itertools import pairwise
+from typing import Any
 
 from kestrel.cli.output import printable
 from kestrel.errors import Conflict, KestrelError
@@ -39,6 +40,8 @@ COMMANDS = {
 }
 _MAY_BE_EMPTY = ("--note", "--notice", "--null", "--search")
 """Their empty text means what it says."""
+_START_CLUSTERS = ("up", "node", "machine", "demo", "bench")
+"""There a later flag overrides an earlier one, as service files expect."""
 
 
 class _ShowVersion(argparse.Action):
@@ -49,6 +52,24 @@ class _ShowVersion(argparse.Action):
         parser.exit()
 
 
+class _StoreOnce(argparse.Action):
+    """argparse keeps only the last of a flag's values, so `--campaign a --cpc 1 --campaign b --cpc 2` would drop a."""
+
+    _first: object = None
+
+    def __call__(self, parser: object, namespace: object, values: object, option_string: object = None) -> None:
+        if self._first not in (None, values):
+            raise argparse.ArgumentError(self, "is given twice, and takes one value; keep one, or run two commands")
+        self._first = values
+        setattr(namespace, self.dest, values)
+
+
+class _StrictParser(argparse.ArgumentParser):
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self.register("action", None, _StoreOnce)
+
+
 def build_parser(chosen: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="kestrel",
@@ -56,7 +77,8 @@ def build_parser(chosen: str | None) -> argparse.ArgumentParser:
         epilog="New here? Try `kestrel demo`. `kestrel COMMAND --help` shows a command's options and an example.",
     )
     parser.add_argument("--version", action=_ShowVersion, nargs=0, help="show the version and exit")
-    commands = parser.add_subparsers(title="commands", metavar="COMMAND")
+    kind = argparse.ArgumentParser if chosen in _START_CLUSTERS else _StrictParser
+    commands = parser.add_subparsers(title="commands", metavar="COMMAND", parser_class=kind)
     for name, (module_name, summary) in COMMANDS.items():
         command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
         if name == chosen:
