@@ -1,4 +1,4 @@
-# Bug 754: with one link cut, status says that a working log has no leader (open)
+# Bug 754: with one link cut, status said that a working log had no leader
 
 **Found by** a model that wrote none of the code. On five machines, it cut the link between the coordinator and a stripe's leader.
 Status said "has no working leader" and "not answering, which stops partitions", while reads stayed fresh. It also showed with 0.5.0 at both ends of the link.
@@ -15,8 +15,19 @@ The coordinator's own replica adds that saved events "may be missing", and that 
 Asked at the leader, which can't reach the coordinator, status was "unavailable" too, and called the coordinator down.
 If the coordinator held no replica, the leader had moved within 5 s, and status was "degraded" from 10 s on.
 
-**A fix** was not tried. Status would have to take a follower's word that its leader commits in the current term, and name the cut link.
-It would still lack the leader's report, which has the lag, the exact minutes and the missing copies, unless another node passed check-ins on.
-`trust-disks` goes by the state "unavailable", so a follower's outdated word must not hide a real outage.
+**Fix.** A replica that misses the coordinator sends its check-ins through two fellow replicas too. They expire as soon as direct ones.
+Only status goes by them, so plans still move work off that node. A gateway that misses the coordinator gets that node's check-in through the deputies.
+Status is then "degraded", and names the link. With two replicas out of step, such a log counts as working only while its leader hears a second voter and saves.
+Under such a leader, a replica that calls for a takeover is said not to hear the leader, with no word of missing events.
 
-**Test.** `tests/known_bugs/test_754_leader_cut_off_from_the_coordinator.py` is expected to fail, for one log and for a stripe.
+**Rejected, on paper.** A follower's word for its leader: status would lack the lag, the exact minutes and the missing copies.
+
+**What failed.** The first version asked that the third replica be in step. On real nodes it said "unavailable" once, 2 s after the cut, probably while that replica warmed up as the new standby.
+
+**Result.** On three real nodes with three partitions, all three gateways said "unavailable" 25 s after the cut. Now none did at any time, in three runs of three.
+When the third node was killed as well, the coordinator said "unavailable" within 3 s.
+
+**Cost.** While it misses the coordinator, a replica sends two more messages for each check-in. Earlier releases drop them, so the bug remains until the three nodes are upgraded.
+A node without a replica is still called "not answering" if only its link to the coordinator is cut.
+
+**Test.** `tests/simulator/fleet/test_cut_from_the_coordinator.py`, for one log and for a stripe.

@@ -12,7 +12,7 @@ from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
 from kestrel.cluster.view import ClusterView
 from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
-from kestrel.log.candidate import Obstacle
+from kestrel.log.candidate import Obstacle, Phase
 from kestrel.log.route import COPIES
 from kestrel.meta.store import Quorum
 from kestrel.storage import versions
@@ -83,13 +83,18 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
         )
     elif view.meta.quorum.failures:
         yield about_quorum(view.meta.quorum)
+    if roster.indirect:
+        what = f"hears from {_some(sorted(roster.indirect))} only through other nodes"
+        yield Problem("warning", f"node {view.me.name}", what, "Mend the network between them.")
     if no_coordinator:
         yield Problem(
             "warning",
             "coordinator",
             f"can't be reached ({no_coordinator}), so only the nodes that this gateway knows are covered. "
             "Saving and reading don't need it",
-            "Another node takes over within seconds, if the metadata store is up.",
+            "Ask another gateway."
+            if roster.indirect
+            else "Another node takes over within seconds, if the metadata store is up.",
         )
         return
     machines = _store_machines(roster, without={Liveness.GONE})
@@ -181,8 +186,10 @@ def _about_replicas(
     subject = name_of(partition.partition)
     down = [replica.node for replica in partition.replicas if replica.state == "down"]
     joining = [replica.node for replica in partition.replicas if replica.state == "joining"]
+    leader = reports.get(partition.leader or "")
+    committing = partition.leader if leader and leader.caught_up else None
     reasons = [f"{name} is down" for name in down]
-    reasons += [f"{name}: {report.waiting}" for name, report in reports.items() if report and report.waiting]
+    reasons += [_hindrance(name, report, committing) for name, report in reports.items() if report and report.waiting]
     reasons += [f"{name} is catching up" for name in joining if not ((report := reports[name]) and report.waiting)]
     why = "; ".join(reasons)
     if partition.state == "unavailable":
@@ -214,6 +221,13 @@ def _about_replicas(
         )
     for alarm in dict.fromkeys(alarm for report in reports.values() if report for alarm in report.alarms):
         yield Problem("warning", subject, alarm, kind=alarm)
+
+
+def _hindrance(name: str, report: PartitionReport, committing_leader: str | None) -> str:
+    """A replica that hears no leader can't know that the other two go on without it."""
+    if committing_leader and report.waiting.startswith(Phase.PRE_VOTE.value):
+        return f"{name} does not hear the leader, {committing_leader}"
+    return f"{name}: {report.waiting}"
 
 
 def _remedy(

@@ -25,6 +25,7 @@ from kestrel.control.coordinator import Coordinator
 from kestrel.control.diagnosis import describe
 from kestrel.control.messages import (
     AskCheckIn,
+    AskCoordinatorsCheckIn,
     AskExecutors,
     AskHealth,
     AskHomes,
@@ -37,6 +38,7 @@ from kestrel.control.messages import (
     Health,
     Healths,
     Homes,
+    Relayed,
 )
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
 from kestrel.control.speed import STEAL_EVERY_S, Speedometer
@@ -58,6 +60,7 @@ _LONGEST_PATIENCE_S = 30.0
 _SOON_S = 0.05
 _MISSED_BEFORE_WARNING = 3
 _USAGE_EVERY_S = 2.0
+_RELAYS = 2
 
 
 class Reporter(Protocol):
@@ -106,6 +109,8 @@ class Control:
         self._view.directory.ask_coordinator = self._ask_member
         network = node.network
         network.handle(AskCheckIn, self._answer_check_in)
+        network.handle(AskCoordinatorsCheckIn, lambda _: self._ask(AskCheckIn(), CheckIn, _ASK_S))
+        network.listen(Relayed, self._pass_on)
         network.handle(AskTenure, self._tell_tenure)
         network.handle(CheckIn, self._as_coordinator(Coordinator.check_in))
         network.handle(AskHealth, self._as_coordinator(Coordinator.health))
@@ -127,6 +132,7 @@ class Control:
             tasks.create_task(self._measure_usage())
             tasks.create_task(self._watch_host())
             tasks.create_task(self._follow_deputies())
+            tasks.create_task(self._report_through_others())
             await self._keep_in_touch()
 
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
@@ -252,6 +258,25 @@ class Control:
         self._view.learn_revoked(reply.revoked or ())
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s
 
+    async def _report_through_others(self) -> None:
+        """Otherwise one cut link would have status say that this node's logs have no leader."""
+        interval_s = SHORTEST_INTERVAL_S
+        while True:
+            await asyncio.sleep(until_tick(interval_s))
+            if self._missed and self._voters and (tenure := self._view.tenure):
+                interval_s = interval_for(len(self._view.voting()))
+                routes = (route for route in self._view.routes.values() if self._name in route.nodes)
+                fellows = sorted({name for route in routes for name in route.nodes} - {self._name, tenure.holder.name})
+                message = Relayed(self._my_check_in())
+                for name in random.sample(fellows, min(_RELAYS, len(fellows))):
+                    self._node.network.send(name, message)  # Earlier releases drop it.
+
+    def _pass_on(self, sender: str, message: Relayed) -> None:
+        if self.coordinator:
+            self.coordinator.hear_relayed(message.check_in)
+        elif sender == message.check_in.node and not self._missed and (tenure := self._view.tenure):
+            self._node.network.send(tenure.holder.name, message)
+
     async def _follow_deputies(self) -> None:
         """A node without the metadata store would not hear of a new coordinator, even if it was the old one."""
         while True:
@@ -351,7 +376,13 @@ class Control:
                 check_in = await self._node.network.call(name, AskCheckIn(), CheckIn, _ASK_S)
                 roster.hear(check_in, _ASK_S, time.monotonic())
 
-        await asyncio.gather(*map(ask, roster.records))
+        async def ask_through(name: str) -> None:
+            with contextlib.suppress(Unavailable):
+                check_in = await self._node.network.call(name, AskCoordinatorsCheckIn(), CheckIn, _ASK_S)
+                roster.hear_relayed(check_in, _ASK_S, time.monotonic())
+
+        deputies = [name for name in self._view.tenure.deputies if name != self._name] if self._view.tenure else []
+        await asyncio.gather(*map(ask, roster.records), *map(ask_through, deputies))
         roster.review(time.monotonic())
         return roster
 

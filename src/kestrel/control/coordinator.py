@@ -122,6 +122,9 @@ class Coordinator:
         agreed = message.revocations == self._view.revocations
         return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked), self.lacks_store)
 
+    def hear_relayed(self, message: CheckIn) -> None:
+        self.roster.hear_relayed(message, interval_for(len(self._voting)), time.monotonic())
+
     def member(self, name: str) -> Member | None:
         record = self.roster.records.get(name)
         return record.member if record else None

@@ -36,6 +36,7 @@ _WORST_FIRST: tuple[NodeState, ...] = ("gone", "down", "unknown", "draining", "d
 
 
 def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, no_coordinator: str = "") -> Status:
+    roster = roster.with_relayed(now)
     routes = [route for _, route in sorted(view.open_routes().items())]
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
     logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
@@ -115,11 +116,12 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
     if is_stripe(route.partition):  # Its home reports how old answers are, and how long windows have waited.
         report = replace(report, lag_ms=0, closing_lag_ms=0)
     stale = report.lag_ms > limits.STALE_AFTER_MS
+    is_doubtful = stale or not (report.caught_up or roster.indirect.isdisjoint(route.nodes))
     state: PartitionState = "healthy"
     if leader is None:
         unheard = any(replica.state == "unknown" and replica.node == route.leader for replica in replicas)
         state = "unknown" if unheard else "unavailable"
-    elif sum(replica.state == "down" for replica in replicas) > 1 or (absent > 1 and stale):
+    elif sum(replica.state == "down" for replica in replicas) > 1 or (absent > 1 and is_doubtful):
         state, leader = "unavailable", None
     elif absent or report.shortfall.missing or stale:
         state = "degraded"

@@ -36,6 +36,20 @@ class CheckedIn(Struct, frozen=True, gc=False):
 
 
 @levels.new
+@topic(0x4C92B7E5)
+class Relayed(Struct, frozen=True):
+    """From a replica that can't reach the coordinator, through another. Only status goes by it."""
+
+    check_in: CheckIn
+
+
+@levels.new
+@topic(0xA7D3581F)
+class AskCoordinatorsCheckIn(Struct, frozen=True):
+    """Answered by any node that can reach the coordinator, with that node's `CheckIn`."""
+
+
+@levels.new
 @topic(0x3F8A61C4)
 class AskTenure(Struct, frozen=True):
     """Answered by any node with the newest `CoordinatorTerm` that it knows."""

@@ -1,6 +1,7 @@
 """What the coordinator knows about each node, and what it concludes. It has no clock: callers pass the time."""
 
-from dataclasses import dataclass
+from copy import copy
+from dataclasses import dataclass, replace
 from enum import Enum
 
 from kestrel import limits
@@ -44,6 +45,10 @@ class Record:
     namesake: str = ""
     """The address of another process that reports under this name."""
     namesake_until: float = float("-inf")
+    relayed: CheckIn | None = None
+    """The last one that came through another node."""
+    relayed_at: float = float("-inf")
+    relayed_until: float = float("-inf")
 
     @property
     def report(self) -> NodeReport:
@@ -63,12 +68,18 @@ def interval_for(nodes: int) -> float:
     return max(SHORTEST_INTERVAL_S, nodes / CHECK_INS_PER_S)
 
 
+def _patience_s(interval_s: float) -> float:
+    return _MISSED_CHECK_INS * interval_s + _SLACK_S
+
+
 class Roster:
     def __init__(self, gone_after_s: float) -> None:
         self.records: dict[str, Record] = {}
         self.hears_most = True
         """False if half the nodes are silent. The fault may then be the coordinator's own."""
         self.last_arrival = float("-inf")
+        self.indirect: frozenset[str] = frozenset()
+        """Those that are up only by `with_relayed`."""
         self._gone_after_s = gone_after_s
 
     def enrol(self, member: Member, now: float) -> None:
@@ -92,6 +103,21 @@ class Roster:
                 self.blame(check_in.node, now)
         record.check_in, record.heard_at, record.interval_s, record.liveness = check_in, now, interval_s, Liveness.UP
 
+    def hear_relayed(self, check_in: CheckIn, interval_s: float, now: float) -> None:
+        if (record := self.records.get(check_in.node)) and check_in.address == record.member.address:
+            record.relayed, record.relayed_at, record.relayed_until = check_in, now, now + _patience_s(interval_s)
+
+    def with_relayed(self, now: float) -> "Roster":
+        """For status, a copy in which nodes that report through others are up. Plans still move work off those."""
+        revived = {
+            name: replace(record, check_in=record.relayed, heard_at=record.relayed_at, liveness=Liveness.UP)
+            for name, record in self.records.items()
+            if record.liveness in (Liveness.DOWN, Liveness.GONE) and now < record.relayed_until
+        }
+        roster = copy(self)
+        roster.records, roster.indirect = self.records | revived, frozenset(revived)
+        return roster
+
     def blame(self, name: str, now: float) -> None:
         """Notes a failure. A takeover, a silence and a restart that come together are one failure."""
         if record := self.records.get(name):
@@ -113,7 +139,7 @@ class Roster:
         silent = counted = 0
         for record in self.records.values():
             silent_s = now - record.heard_at
-            if silent_s > _MISSED_CHECK_INS * (record.interval_s or slowest_s) + _SLACK_S:
+            if silent_s > _patience_s(record.interval_s or slowest_s):
                 # Passing through DOWN gives `hears_most` its say before anyone is written off.
                 if record.liveness in (Liveness.UNKNOWN, Liveness.UP):
                     record.liveness = Liveness.DOWN
