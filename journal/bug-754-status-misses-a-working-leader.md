@@ -23,6 +23,7 @@ Under such a leader, a replica that calls for a takeover is said not to hear the
 **Rejected, on paper.** A follower's word for its leader: status would lack the lag, the exact minutes and the missing copies.
 
 **What failed.** The first version asked that the third replica be in step. On real nodes it said "unavailable" once, 2 s after the cut, probably while that replica warmed up as the new standby.
+The new messages also shifted a seeded test of stripes, which then found an older flaw: a challenger that had lost the election slept out its turn, and was "unknown" meanwhile. It now stops waiting.
 
 **Result.** On three real nodes with three partitions, all three gateways said "unavailable" 25 s after the cut. Now none did at any time, in three runs of three.
 When the third node was killed as well, the coordinator said "unavailable" within 3 s.

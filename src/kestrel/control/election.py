@@ -16,6 +16,7 @@ from kestrel.meta.store import ABSENT
 log = logging.getLogger(__name__)
 _TURN_S = 1.0
 _CHALLENGERS_PER_S = 20
+_LOOKS = 20
 
 
 def patience_s(tenure: CoordinatorTerm, name: str) -> float:
@@ -40,7 +41,10 @@ async def challenge(view: ClusterView, tenure: CoordinatorTerm) -> None:
             {CHALLENGE: ABSENT, COORDINATOR: held}, {CHALLENGE: codec.wrap(view.me.name.encode())}
         )
     if revision:
-        await asyncio.sleep(_TURN_S + tenure.size / 2000)
+        for _ in range(_LOOKS):
+            await asyncio.sleep((_TURN_S + tenure.size / 2000) / _LOOKS)
+            if view.revision_of(COORDINATOR) != held:  # Another has won, and waits for this node's report.
+                return
         deputies = tuple(name for name in tenure.deputies if name != view.me.name)
         mine = codec.encode(CoordinatorTerm(view.me, tenure.term + 1, deputies, tenure.size))
         if await view.commit({CHALLENGE: revision, COORDINATOR: held}, {CHALLENGE: b"", COORDINATOR: mine}):
