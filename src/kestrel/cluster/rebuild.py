@@ -6,7 +6,19 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from kestrel.cluster.ended import has_ended, stripe_of
-from kestrel.cluster.records import COORDINATOR, MEMBERS, OUTDATED, PEERS, PLANS, RECOVERIES, ROUTES, SHARED, Recoveries
+from kestrel.cluster.records import (
+    CLUSTER,
+    COORDINATOR,
+    MEMBERS,
+    OUTDATED,
+    PEERS,
+    PLANS,
+    RECOVERIES,
+    REVOKED,
+    ROUTES,
+    SHARED,
+    Recoveries,
+)
 from kestrel.errors import Damaged
 from kestrel.log.places import after_recovery
 from kestrel.log.route import Plan, Route, Voter
@@ -27,6 +39,9 @@ class Version(NamedTuple):
     """A route counts its own changes. Other records have only their revision."""
     revision: int
     value: bytes
+
+
+_NEVER = Version(-1, 0, 0, b"")
 
 
 class Rebuilt(NamedTuple):
@@ -79,6 +94,26 @@ def rebuild(versions: Mapping[str, Version], terms: Terms) -> Rebuilt:
     before = codec.decode(values[RECOVERIES], Recoveries, RECOVERIES) if RECOVERIES in values else Recoveries()
     values[RECOVERIES] = codec.encode(Recoveries((*before.terms, reached)))
     return Rebuilt(values, absent)
+
+
+def is_operators(key: str) -> bool:
+    """Gateways write these, so a disk without any replica may have the only copy."""
+    return key.startswith((CLUSTER, REVOKED, SHARED + "epochs/", SHARED + "settings"))
+
+
+def missed(
+    late: Mapping[str, Version], offered: Mapping[str, Version], stored: Mapping[str, Item]
+) -> tuple[dict[str, Version], list[str]]:
+    """An operator's changes that a rebuild did without: those that can still be made, and the keys of the others."""
+    newer = {key: each for key, each in late.items() if is_operators(key) and each > offered.get(key, _NEVER)}
+    newer = {key: each for key, each in newer.items() if REVOKED in key or each.value != offered.get(key, _NEVER).value}
+    if all(
+        offered.get(key, _NEVER).value == stored[key].value for key in newer if key in stored and REVOKED not in key
+    ):
+        return newer, []
+    # Orders build on each other. Revocations don't.
+    revoked = {key: each for key, each in newer.items() if REVOKED in key}
+    return revoked, sorted(newer.keys() - revoked.keys())
 
 
 def _route(known: Route, held: Mapping[str, int], offered: Terms) -> tuple[Route, list[str]]:

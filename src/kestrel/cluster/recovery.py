@@ -16,11 +16,11 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from kestrel.cluster import identity
+from kestrel.cluster import identity, revocations
 from kestrel.cluster.checked_store import advice, mark_outdated
 from kestrel.cluster.ended import has_ended
 from kestrel.cluster.mirror import Mirror, by_key, recoveries_in
-from kestrel.cluster.rebuild import Rebuilt, Version, newest, rebuild, versions_of
+from kestrel.cluster.rebuild import Rebuilt, Version, is_operators, missed, newest, rebuild, versions_of
 from kestrel.cluster.records import CLUSTER, OUTDATED, RECOVERIES, ROUTES, SHARED, Cluster
 from kestrel.errors import Conflict, Damaged, Unavailable
 from kestrel.log.route import Route
@@ -114,11 +114,11 @@ def _unknown_term(routes: Mapping[int, Route], terms: Mapping[int, int], ended: 
     return ""
 
 
-def _drop_abandoned(folder: Path, missed: Sequence[Mapping[int, int]]) -> None:
+def _drop_abandoned(folder: Path, recoveries: Sequence[Mapping[int, int]]) -> None:
     """A recovery that did without this disk may use its terms' numbers again, for other records."""
     with contextlib.closing(Wal(folder / "log", lambda: None)) as wal:
         for partition, term in _terms(wal).items():
-            if any(term > reached.get(partition, 0) for reached in missed):
+            if any(term > reached.get(partition, 0) for reached in recoveries):
                 log.warning("partition %d: dropping a log that `--recover-metadata` has left behind", partition)
                 wal.drop(partition)
 
@@ -156,7 +156,7 @@ class Recovery:
                 staged = by_key(await self._store.list(_STAGE))
                 shared = await self._store.snapshot(SHARED)
                 if not self._is_needed(shared):
-                    return needed
+                    return await self._add_missed(by_key(shared.items), staged) or needed
                 needed = True
                 if await self._step(shared, staged):
                     continue
@@ -185,6 +185,21 @@ class Recovery:
             for disk in self._disks
             if not (disk.mirror.items and disk.mirror.is_superseded_by(shared))
         )
+
+    async def _add_missed(self, stored: Mapping[str, Item], staged: Mapping[str, Item]) -> bool:
+        """A rebuild waits only for replicas, so these disks may have come after it. Returns whether they added any."""
+        offered, generation = _under(_VERSIONS, staged, Version), len(recoveries_in(stored).terms) - 1
+        disks = [disk for disk in self._disks if disk.mirror.generation == generation and CLUSTER in offered]
+        added, overtaken = missed(newest(disk.versions() for disk in disks), offered, stored)
+        # In the order of writing, so that no epoch precedes an earlier one.
+        for key, each in sorted(added.items(), key=lambda pair: (pair[1].revision, pair[0] == revocations.LATEST)):
+            expected = {OUTDATED: ABSENT, key: stored[key].revision if key in stored else ABSENT}
+            if not await self._store.commit(expected, {key: each.value, _VERSIONS + key: _encode(each)}):
+                raise _Overtaken
+        if overtaken:
+            names = ", ".join(key.removeprefix(SHARED) for key in overtaken)
+            self._say(f"the store has changed since it was rebuilt without this machine; order these again: {names}")
+        return bool(added)
 
     async def _step(self, shared: Changes, staged: Mapping[str, Item]) -> bool:
         """Returns whether it wrote anything."""
@@ -268,7 +283,8 @@ class Recovery:
         await self._write(last)
         if rebuilt.absent:
             self._say(f"went on without some replicas of partitions {', '.join(map(str, sorted(rebuilt.absent)))}")
-        await self._write(dict.fromkeys(staged.keys() - {_TURN}, b""))
+        kept = {_TURN, *(key for key in staged if is_operators(key.removeprefix(_VERSIONS)))}  # For `_add_missed`.
+        await self._write(dict.fromkeys(staged.keys() - kept, b""))
 
     async def _write(self, values: Mapping[str, bytes]) -> None:
         for batch in batches(values):
