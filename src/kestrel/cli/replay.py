@@ -288,7 +288,7 @@ def _confirm(question: str) -> bool:
 
 
 def _print_preview(preview: dict[str, Any], epoch: Epoch) -> None:
-    if epoch["replay_from"]:
+    if epoch["replay_from"] or preview["advertisers_affected"]:
         _print_changes(preview)
     if not preview["rules"]:
         return

@@ -56,6 +56,13 @@ _BY_STATUS: dict[int, type[KestrelError]] = {
     422: Invalid,
     429: Overloaded,
 }
+_FROM_A_PROXY: dict[type[KestrelError], type[KestrelError]] = {
+    Denied: DeniedByProxy,
+    NotFound: KestrelError,
+    Conflict: KestrelError,
+    Expired: KestrelError,
+}
+"""Callers take these for facts about the cluster, which only a gateway can state."""
 
 
 def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
@@ -65,7 +72,7 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
     except msgspec.DecodeError:
         problem = _Problem()
     if not (problem.detail or problem.title):
-        kind = DeniedByProxy if kind is Denied else kind
+        kind = _FROM_A_PROXY.get(kind, kind)
     if status == Outdated.status and problem.version is not None:
         return Outdated(problem.detail, problem.version)
     if problem.type.endswith("/cursor-ahead-of-the-log"):

@@ -234,7 +234,7 @@ class Claimant:
         except NotFound as error:
             raise Conflict(
                 f"--make-ids needs {request.path}, which this gateway lacks. Upgrade the cluster and run "
-                "`kestrel cluster finish-upgrade`, or let your proxy pass that path on"
+                "`kestrel cluster finish-upgrade`"
             ) from error
 
 

@@ -181,7 +181,7 @@ export class Views {
       key: (row) => row.id,
       pageSize: 10,
       sortBy: fields.length,
-      empty: () => (this.#search ? "Nothing matches the search." : "This view has no events in this range."),
+      empty: () => (this.#search ? "Nothing matches the search." : "This view lists no keys in this range."),
       columns: [...fields.map(part), ...[...this.#measures, ...ofTypes].map(figure)],
     }));
   }
