@@ -206,3 +206,12 @@ def test_an_order_to_trust_the_disks_brings_in_other_nodes():
     while plans := next_plans(hosts, [standing]):
         standing = standing._replace(plan=plans[0])
     assert set(standing.plan.nodes) == {"m0-0", "m3-0", "m4-0"}
+
+
+def test_replicas_return_to_a_zone_together_although_its_machines_are_slower():
+    hosts = [host._replace(handicap=1.3) if host.zone == "z2" else host for host in cluster(6, zones=3)]
+    standings = placed([host for host in hosts if host.zone != "z2"], [1000.0] * 6)
+    zones = {host.name: host.zone for host in hosts}
+    plans = next_plans(hosts, standings)
+    assert [len({zones[name] for name in plan.nodes}) for plan in plans] == [3] * 6
+    assert all(plan.nodes[0] == standings[plan.partition].plan.nodes[0] for plan in plans)

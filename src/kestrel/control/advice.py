@@ -46,6 +46,7 @@ def about_everything(
     states: Mapping[str, NodeState],
     now: float,
     no_coordinator: str,
+    unused_zones: Mapping[int, Sequence[str]],
 ) -> list[Problem]:
     """Causes, then their symptoms, then notices. Within each, the gravest first."""
     others = _other_releases(roster)
@@ -58,6 +59,7 @@ def about_everything(
         *about_cluster(view, roster, others, no_coordinator),
         *about_bucket([partition.bucket for partition in partitions]),
         *about_nodes(roster, states, view.voting(), now, awaited),
+        *(_about_zones(log, zones) for log, zones in unused_zones.items()),
     ]
     for each in partitions:
         problems += about_partition(each, roster, others, stopped[each.partition], each.partition in view.layouts)
@@ -111,6 +113,13 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
         )
     elif not placed:
         yield Problem("notice", "cluster", "waiting for more nodes to arrive before placing the partitions")
+
+
+def _about_zones(log: int, unused: Sequence[str]) -> Problem:
+    names = " or ".join(zone or '""' for zone in unused[:_NAMED])
+    what = f"has no replica in zone {names}, and more than one in another"
+    action = "Stop no zone until one has moved. That needs a node there that isn't slow, nearly full or just restarted."
+    return Problem("warning", name_of(log), what, action, kind=what)
 
 
 def about_quorum(quorum: Quorum) -> Problem:
@@ -169,6 +178,12 @@ def about_partition(
     for problem in _about_replicas(partition, reports, other_releases, stopped_stripes, was_spread):
         yield replace(problem, kind=problem.kind or _kind(problem.what), symptom=explained)
     if leader:
+        for name in (name for name in partition.planned if name not in reports):
+            report = roster.replica(name, partition.partition)
+            if not (report and report.position) or report.waiting:
+                what = f"{name} is to become a replica: {(report and report.waiting) or 'it has none of the log yet'}"
+                action = "If this lasts, check its disk, and that the leader can connect to it."
+                yield Problem("notice", name_of(partition.partition), what, action, kind=what)
         yield from about_copies(partition.partition, leader.shortfall, explained)
 
 

@@ -31,6 +31,7 @@ from kestrel.cluster.records import (
 )
 from kestrel.cluster.view import ClusterView
 from kestrel.control import placement, speed
+from kestrel.control.arrivals import Arrivals
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
@@ -85,6 +86,7 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
+        self._arrivals: dict[int, tuple[set[str], Arrivals]] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
         self._began = self._balanced_at = self._had_store_at = time.monotonic()
@@ -346,7 +348,7 @@ class Coordinator:
     def _forget_ended(self) -> dict[str, bytes]:
         """Returns the deletions for the store."""
         for number in self._ended:
-            for table in self._leaders, self._loads, self._moved_at:
+            for table in self._leaders, self._loads, self._moved_at, self._arrivals:
                 table.pop(number, None)
         return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
 
@@ -382,18 +384,29 @@ class Coordinator:
         stripes = () if is_stripe(plan.partition) else layout.planned or layout.stripes
         # A planned stripe's leader serves nothing yet, but it follows plans.
         is_preparing = plan.partition in layout.planned and bool(self.roster.replica(route.leader, plan.partition))
+        is_led = is_preparing or any(report and report.leading for report in reports)
         return Standing(
             plan,
             route,
             self._loads.get(plan.partition, 0.0),
-            led=is_preparing or any(report and report.leading for report in reports),
+            led=is_led,
             rested=all(report and report.caught_up for report in reports)
             and now - self._moved_at.get(plan.partition, self._began) > rest_s
             and not layout.planned,
             group=group,
             striped_per_s=sum(self._loads.get(each, 0.0) for each in stripes) if stripes else None,
             beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
+            shunned=self._shunned(route, plan.nodes if is_led else (), now),
         )
+
+    def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:
+        number, replicas = route.partition, set(route.nodes)
+        if number not in self._arrivals or self._arrivals[number][0] != replicas:
+            self._arrivals[number] = replicas, Arrivals()
+        reports = {name: self.roster.replica(name, number) for name in expected if name not in replicas}
+        # A log grows in memory even if its disk hangs, but then the replica says that something holds it up.
+        positions = {name: report.position if report and not report.waiting else 0 for name, report in reports.items()}
+        return self._arrivals[number][1].review(positions, now)
 
     def _peer_changes(self, plans: list[Plan]) -> dict[str, bytes]:
         names = self._voting.union(*(plan.nodes for plan in plans))

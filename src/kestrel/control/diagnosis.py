@@ -40,12 +40,14 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
     routes = [route for _, route in sorted(view.open_routes().items())]
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
     logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
+    unused_zones = _unused_zones(roster, [route for route in routes if logs[route.partition].leader])
+    logs |= {number: replace(logs[number], state="degraded") for number in unused_zones}
     logs |= _waiting_planned_stripes(view, roster, logs)
     partitions = [
         _with_stripes(home, view.layout(number), logs) for number, home in logs.items() if not is_stripe(number)
     ]
     states = {name: _node_state(record, name in request.emptied) for name, record in roster.records.items()}
-    problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator)
+    problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator, unused_zones)
     served = [each for each in partitions if each.leader and all(log.leader for log in each.stripes + each.retiring)]
     led = [each for each in partitions if each.leader]
     exact = [each.exact_until for each in partitions if each.exact_until]
@@ -91,6 +93,16 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         settings=msgspec.to_builtins(changes.in_force(view)),
         level=view.level,
     )
+
+
+def _unused_zones(roster: Roster, routes: list[Route]) -> dict[int, list[str]]:
+    """For each log that has two replicas in one zone, the running zones in which it has none."""
+    zones, unused = roster.store_zones(), {}
+    for route in routes:
+        used = [roster.records[name].member.zone for name in route.nodes if name in roster.records]
+        if len(set(used)) < len(used) and (others := zones.difference(used)):
+            unused[route.partition] = sorted(others)
+    return unused
 
 
 def _waiting_planned_stripes(

@@ -8,6 +8,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
+from functools import partial
 from itertools import permutations
 from typing import NamedTuple
 
@@ -91,6 +92,8 @@ class Standing(NamedTuple):
     """For a home, the events of its stripes."""
     beside_stripes: bool = False
     """For a partition, whether any has stripes. Idle ones would otherwise crowd it onto few nodes before a peak."""
+    shunned: frozenset[str] = frozenset()
+    """The nodes that were lately to become its replicas, and got nowhere."""
 
     @property
     def load(self) -> float:
@@ -143,6 +146,7 @@ class Layout:
             host for host in self._hosts.values() if not host.retired and host.condition <= Condition.SUSPECT
         ]
         self._cores = Counter(host.machine for host in self._takers)
+        self.fit_zones = len({host.zone for host in self._takers if host.condition == Condition.FIT})
         self._on_node: dict[str, float] = defaultdict(float)
         self._on_machine: dict[str, float] = defaultdict(float)
         self._copies: Counter[str] = Counter()
@@ -225,6 +229,7 @@ class Layout:
         group: int | None = None,
         worst: Condition = Condition.SUSPECT,
         cramped: Container[str] = (),
+        shunned: Container[str] = (),
     ) -> str | None:
         """The best node for one more copy.
 
@@ -241,6 +246,7 @@ class Layout:
         best = min(
             (host for host in takers if host.machine not in machines and host.condition <= worst),
             key=lambda host: (
+                host.name in shunned,
                 host.zone in zones,
                 host.condition,
                 host.machine in cramped,
@@ -386,22 +392,27 @@ def _urgency(layout: Layout, standing: Standing) -> tuple[int, float]:
 
 def _repaired(layout: Layout, standing: Standing) -> Nodes:
     """Replaces one node that can't stay, if there is another to take its place."""
-    number, nodes, voting = standing.plan.partition, standing.plan.nodes, standing.route.nodes
+    nodes, voting, shunned = standing.plan.nodes, standing.route.nodes, standing.shunned
+    best_beside = partial(layout.best_beside, partition=standing.plan.partition, group=standing.group, shunned=shunned)
     for name in sorted(nodes, key=lambda name: (-layout.host(name).condition, -nodes.index(name))):
         host = layout.host(name)
         others = tuple(other for other in nodes if other != name)
         never_arrived = name not in voting and host.condition >= Condition.LEAVING
         given_up = standing.forced and host.condition == Condition.DOWN
         crowded = any(layout.host(other).machine == host.machine for other in others)
-        if (host.retired or never_arrived or given_up or crowded) and (
-            successor := layout.best_beside(others, number, standing.group)
-        ):
+        if (host.retired or never_arrived or given_up or crowded) and (successor := best_beside(others)):
+            return (*others, successor)
+        if name in shunned and name not in voting and (successor := best_beside(others)) and successor not in shunned:
             return (*others, successor)
     # One at a time, so that the route can follow. A suspect node may be nearly full itself.
+    all_run = all(layout.host(name).condition <= Condition.SUSPECT for name in nodes)
+    lacks_zone = standing.led and all_run and layout.zones(nodes) < min(COPIES, layout.fit_zones)
     for name in reversed(nodes) if not standing.promoting else ():
-        others = tuple(other for other in nodes if other != name)
-        if layout.host(name).full and (successor := layout.best_beside(others, number, standing.group, Condition.FIT)):
-            return (*others, successor)
+        others, is_full = tuple(other for other in nodes if other != name), layout.host(name).full
+        if (is_full or lacks_zone) and (successor := best_beside(others, worst=Condition.FIT)):
+            gains_zone = successor not in shunned and layout.zones((*others, successor)) > layout.zones(nodes)
+            if is_full or gains_zone:
+                return (*others, successor)
     return nodes
 
 
@@ -422,7 +433,7 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
     best, best_score = None, (0, 0, 0.0)
     for standing in movable:
         nodes, cramped = standing.plan.nodes, layout.cramped(standing.events_per_s)
-        for option in _options(layout, nodes, takers):
+        for option in _options(layout, nodes, [name for name in takers if name not in standing.shunned]):
             # A new order costs next to nothing, while a new replica copies data.
             weight = 1.0 if set(option) == set(nodes) else 0.5
             toll = layout.toll(standing, option, cramped)

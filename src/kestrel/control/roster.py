@@ -161,6 +161,11 @@ class Roster:
         reports = self.records[name].report.partitions if name in self.records else ()
         return next((report for report in reports if report.partition == partition), None)
 
+    def store_zones(self) -> frozenset[str]:
+        """Those with a store that runs, and is staying."""
+        running = (record.member for record in self.records.values() if record.liveness == Liveness.UP)
+        return frozenset(member.zone for member in running if Role.STORE in member.roles and not member.draining)
+
     def hosts(self, now: float) -> list[Host]:
         stores = (record for record in self.records.values() if Role.STORE in record.member.roles)
         remote = remote_zones((record.member.zone, record.report.nearest_zone_ms) for record in stores)
