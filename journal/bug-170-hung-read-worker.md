@@ -29,4 +29,4 @@ read that waits for a slow bucket.
 ## Cost
 
 While a worker waits for the bucket, slow reads go to all replicas, and one with a cursor may be answered as stale. A long read
-without a cursor still waits for the leader's worker.
+without a cursor waited for the leader until [bug 770](bug-770-view-read-waits-for-paused-workers.md).

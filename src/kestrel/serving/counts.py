@@ -9,6 +9,7 @@ from typing import Annotated
 from zoneinfo import ZoneInfo
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels, metrics
 from kestrel.errors import Invalid, Unavailable
@@ -54,6 +55,10 @@ class Counts(Struct, frozen=True):
     """Of all the windows, if a worker has worked it out."""
     fields: Annotated[tuple[str, ...], levels.SINCE_5] = ()
     """Those of the view."""
+
+    def dated_by(self, leaders: Watermark) -> Counts:
+        """For a follower's counts. They are at least as new as the leader's were, so that age bounds theirs."""
+        return replace(self, watermark=replace(self.watermark, age_ms=leaders.age_ms), waited_s=0.0)
 
 
 @topic(0x98B31851)
@@ -187,7 +192,7 @@ async def get(
     advertiser, form = request.advertiser, request.choice("format", "json", "csv")
     partition = partition_of(advertiser, node.view.settings.partitions)
     read = ReadCounts(query_of(request), form == "csv", partition=partition)
-    counts, began = await (ask(read) if ask else source.ask(node, read, Counts, after))
+    counts, began = await (ask(read) if ask else source.ask(node, read, Counts, after, Counts.dated_by))
     try:
         source.check_cursor(read.partition, after, counts.watermark)
     except Exception:

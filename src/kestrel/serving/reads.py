@@ -128,7 +128,7 @@ class Reads:
 
         async def ask(haste: Haste) -> tuple[Counts, float]:
             share = self._sharing.begin(key)
-            answer = await source.ask(self._host, replace(read, haste=haste), Counts, after)
+            answer = await source.ask(self._host, replace(read, haste=haste), Counts, after, Counts.dated_by)
             if answer[0].rest is None:  # Each piece can be taken only once.
                 share(answer)
             return answer

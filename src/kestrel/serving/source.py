@@ -6,15 +6,15 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
-from functools import partial
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.cluster.leaders import RETRY_S
-from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
+from kestrel.errors import Invalid, KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
@@ -37,6 +37,8 @@ PATIENCE_S = 3.0
 DOUBT_S = 0.25
 """A leader that has not answered for this long is checked, and again as often."""
 _CONFIRM_TIMEOUT_S = 0.4
+_HUNG_S = 2.0
+"""A worker that has been silent for less may be waiting for the bucket, as any other replica's would."""
 _TRIPS_IN_ROUND = 5
 """A round of a spread partition takes three round trips, and some work."""
 _NO_QUORUM = "has no leader with a quorum"
@@ -76,6 +78,14 @@ class Confirm(Struct, frozen=True):
     partition: int
 
 
+@levels.new
+@topic(0x7C1E94A3)
+class Vouch(Struct, frozen=True):
+    """A leader whose workers hang replies with its confirmed `Watermark`. Any other raises `Unavailable`."""
+
+    partition: int
+
+
 def parse_cursor(text: str | None) -> int | None:
     if text is not None and not (text.isascii() and text.isdigit() and len(text) <= 18):
         raise Invalid(f"after {text[:64]!r} is not a cursor; give the `cursor` of an earlier answer, or 0")
@@ -109,7 +119,13 @@ def install(node: Host) -> None:
         await confirmed(node, request.partition, only_leadership=is_on_time)
         return not node.workers.reads_have_stalled()
 
+    async def vouch(request: Vouch) -> Watermark:
+        if not node.workers.reads_have_stalled(_HUNG_S):
+            raise Unavailable(f"node {node.name} can still answer by itself")
+        return watermark(await confirmed(node, request.partition))
+
     node.network.handle(Confirm, confirm)
+    node.network.handle(Vouch, vouch)
 
 
 async def confirmed(node: Host, number: int, only_leadership: bool = False) -> Partition:
@@ -148,28 +164,61 @@ def watermark(partition: Partition, read: Read | None = None) -> Watermark:
     return Watermark(*reach, age_ms, lost, replayed, timeline.time - timeline.as_of, timeline.floor - reach[-1])
 
 
-async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:
-    """Returns the reply, and an `uptime` that lies before its snapshot."""
+async def ask(
+    node: Asker, read: Read, reply_type: type[T], after: int | None, dated: Callable[[T, Watermark], T] | None = None
+) -> tuple[T, float]:
+    """Returns the reply, and an `uptime` that lies before its snapshot.
 
-    async def instead() -> T:
+    `dated` gives a follower's reply its age, from a watermark of the leader's that the follower has reached.
+    """
+
+    async def from_follower() -> tuple[T, float]:
+        reply, mark, vouched_at = await _ask_followers(node, read, reply_type)
+        return dated(reply, mark) if dated else reply, vouched_at
+
+    async def fail_after(leaderless: Awaitable[None]) -> tuple[T, float]:
+        await leaderless
+        raise unanswered(no_quorum(node, read.partition), after)
+
+    async def instead() -> tuple[T, float]:
         """The call to the leader goes on meanwhile, or a busy leader would be given the same work twice."""
         leaderless = asyncio.create_task(_until_leaderless(node, read.partition, PATIENCE_S))
         try:
             if after is not None:
                 with contextlib.suppress(Leaderless):
-                    return await ask_replicas(node, read, reply_type, after, needs_worker=True, bulk=True)
-            await leaderless
-            raise unanswered(no_quorum(node, read.partition), after)
+                    return await ask_replicas(node, read, reply_type, after, needs_worker=True, bulk=True), began
+            elif node.view.level >= 6:
+                return await _hedged(fail_after(leaderless), from_follower, 0)
+            return await fail_after(leaderless)
         finally:
             leaderless.cancel()
 
+    async def call() -> tuple[T, float]:
+        return await node.leaders.call(read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True), began
+
     leader, began = node.leaders.leader_of(read.partition), uptime()
-    call = partial(node.leaders.call, read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True)
-    reply = await _hedged(call(), instead, 0 if is_doubted(node, read.partition) else DOUBT_S)
+    answer = await _hedged(call(), instead, 0 if is_doubted(node, read.partition) else DOUBT_S)
     if node.leaders.leader_of(read.partition) != leader and uptime() - began > 1:
         # The wait for the takeover would count towards the age of an answer that is in fact fresh.
-        began, reply = uptime(), await _hedged(call(), instead)
-    return reply, began
+        began = uptime()
+        answer = await _hedged(call(), instead)
+    return answer
+
+
+async def _ask_followers(node: Asker, read: Read, reply_type: type[T]) -> tuple[T, Watermark, float]:
+    """Ends only if the leader's workers hang. A follower at the leader's confirmed position then lacks nothing.
+
+    Also returns the leader's watermark, and an `uptime` from before that.
+    """
+    while True:
+        await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True)
+        with contextlib.suppress(Unavailable, Overloaded):
+            began, mark = uptime(), await node.leaders.call(read.partition, Vouch(read.partition), Watermark)
+            await asyncio.sleep(DOUBT_S)  # Followers learn of a commit with the leader's next message.
+            route, read = node.view.routes.get(read.partition), replace(read, at_least=mark.position)
+            followers = [name for name in route.nodes if name != route.leader] if route else []
+            return await _first_reply(node, followers, read, reply_type, READ_TIMEOUT_S), mark, began
+        await asyncio.sleep(DOUBT_S)
 
 
 async def ask_leader(
@@ -241,8 +290,11 @@ async def ask_replicas(
     patience = 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S
     await _until_leaderless(node, read.partition, patience, needs_worker, bulk)
     route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
-    names = route.nodes if route else ()
-    calls = [asyncio.create_task(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True)) for name in names]
+    return await _first_reply(node, route.nodes if route else (), read, reply_type, PATIENCE_S)
+
+
+async def _first_reply(node: Asker, names: Iterable[str], read: Read, reply_type: type[T], timeout: float) -> T:
+    calls = [asyncio.create_task(node.network.call(name, read, reply_type, timeout, bulk=True)) for name in names]
     try:
         for call in asyncio.as_completed(calls):
             with contextlib.suppress(Unavailable):

@@ -18,6 +18,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from kestrel.python import children, end_child, python_module, start_child
+from kestrel.workers.liveness import is_stopped
 
 WARM = "warm-parent"
 """The fork server's lane. No lane has a longer name, so each fits its place in the command line."""
@@ -61,6 +62,9 @@ class ForkServer:
         self._root = root
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self._turn = asyncio.Lock()
+
+    def is_stopped(self) -> bool:
+        return self._running is not None and is_stopped(self._running[0].pid)
 
     async def fork(self, lane: str, descriptors: Sequence[int]) -> Child:
         """Raises `OSError` if no worker could be started."""

@@ -15,3 +15,11 @@ def signs_of_life(pid: int) -> tuple[float, ...]:
     except (psutil.Error, OSError):
         return ()
     return (counters.read_bytes, counters.write_bytes, *cpu, time.monotonic() if is_runnable else 0.0)
+
+
+def is_stopped(pid: int) -> bool:
+    """By a signal or a debugger. Unlike silence, that shows at once."""
+    try:
+        return psutil.Process(pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+    except (psutil.Error, OSError):
+        return False

@@ -22,7 +22,7 @@ from kestrel.workers import wire
 from kestrel.workers.fair import PROMPT, FairQueue, Haste
 from kestrel.workers.forking import Child, ForkServer
 from kestrel.workers.host import Host
-from kestrel.workers.liveness import signs_of_life
+from kestrel.workers.liveness import is_stopped, signs_of_life
 from kestrel.workers.meter import Meter
 from kestrel.workers.pacer import Pace
 from kestrel.workers.priority import can_return_from_idle, on_spare_cores
@@ -187,6 +187,12 @@ class _Worker:
     def silent_s(self, now: float) -> float:
         return process.silent_s(now, self.node.pacer.holds(process.child.pid)) if (process := self.running) else 0.0
 
+    def is_stopped(self) -> bool:
+        """Whether a job waits for a stopped process: its own, or the one that must start that."""
+        if process := self.running:
+            return process.busy and is_stopped(process.child.pid)
+        return self._starting.locked() and self._forks.is_stopped()
+
     async def _start(self) -> _Process:
         async with self._starting:
             if process := self.running:
@@ -280,10 +286,11 @@ class Workers:
         job = wire.pack((stoppable, (function, *arguments)))
         return cast(T, await with_files(self.node.files, lambda: worker.run(job, stops=True)))
 
-    def reads_have_stalled(self) -> bool:
+    def reads_have_stalled(self, least_s: float = 0.0) -> bool:
         """Each call is also a look at the processes, so the first after a quiet time says no."""
         now = time.monotonic()
-        return any([self._lanes[lane].silent_s(now) > longest_s for lane, longest_s in STALLED_S.items()])  # noqa: C419
+        silent = [self._lanes[lane].silent_s(now) > max(longest_s, least_s) for lane, longest_s in STALLED_S.items()]
+        return any(silent) or any(self._lanes[lane].is_stopped() for lane in STALLED_S)
 
     def cpu_s(self, lane: Lane) -> float:
         """What the lane's present process has used, or 0."""
