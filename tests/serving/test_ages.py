@@ -33,8 +33,9 @@ class FarLeader:
         self.confirm, self.reads_have_stalled = self.rounds.await_complete, bool
         source.install(self)
 
-    def handle(self, _, handler):
-        self.handler = handler
+    def handle(self, kind, handler):
+        if kind is source.Confirm:
+            self.handler = handler
 
     def leading(self, _):
         return self

@@ -19,7 +19,7 @@ def test_a_crowd_that_a_stall_made_overdue_gets_answers_and_none_from_before_its
         reads, worker, queued = Reads.__new__(Reads), asyncio.Lock(), []
         reads._host, reads._throttle, reads._sharing = None, Throttle(), Sharing()
 
-        async def ask(_, read, __, after):
+        async def ask(_, read, __, after, ___):
             if len(queued) >= 4 and not read.haste.overdue_s:
                 raise Overloaded("the queue is full")
             queued.append(began := time.monotonic())

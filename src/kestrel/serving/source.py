@@ -187,7 +187,7 @@ async def ask(
             if after is not None:
                 with contextlib.suppress(Leaderless):
                     return await ask_replicas(node, read, reply_type, after, needs_worker=True, bulk=True), began
-            elif node.view.level >= 6:
+            else:
                 return await _hedged(fail_after(leaderless), from_follower, 0)
             return await fail_after(leaderless)
         finally:
@@ -212,6 +212,9 @@ async def _ask_followers(node: Asker, read: Read, reply_type: type[T]) -> tuple[
     """
     while True:
         await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True)
+        if node.view.level < 6:
+            await asyncio.sleep(PATIENCE_S)
+            continue
         with contextlib.suppress(Unavailable, Overloaded):
             began, mark = uptime(), await node.leaders.call(read.partition, Vouch(read.partition), Watermark)
             await asyncio.sleep(DOUBT_S)  # Followers learn of a commit with the leader's next message.
