@@ -176,7 +176,7 @@ async def ask(
         reply, mark, vouched_at = await _ask_followers(node, read, reply_type)
         return dated(reply, mark) if dated else reply, vouched_at
 
-    async def fail_after(leaderless: Awaitable[None]) -> tuple[T, float]:
+    async def fail_after(leaderless: Awaitable[bool]) -> tuple[T, float]:
         await leaderless
         raise unanswered(no_quorum(node, read.partition), after)
 
@@ -211,9 +211,8 @@ async def _ask_followers(node: Asker, read: Read, reply_type: type[T]) -> tuple[
     Also returns the leader's watermark, and an `uptime` from before that.
     """
     while True:
-        await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True)
-        if node.view.level < 6:
-            await asyncio.sleep(PATIENCE_S)
+        if not await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True) or node.view.level < 6:
+            await asyncio.sleep(DOUBT_S)
             continue
         with contextlib.suppress(Unavailable, Overloaded):
             began, mark = uptime(), await node.leaders.call(read.partition, Vouch(read.partition), Watermark)
@@ -321,10 +320,11 @@ def is_doubted(node: Asker, partition: int) -> bool:
 
 async def _until_leaderless(
     node: Asker, partition: int, patience: float, or_stalled: bool = False, bulk: bool = False
-) -> None:
+) -> bool:
     """A slow answer may be a heavy one, so only a failed check says that the leader is gone.
 
     All reads that wait share one check, or a busy leader would get several more calls a second for each.
+    Returns whether it is only the leader's workers that have stalled.
     """
     key = _key_of(node, partition, bulk)
 
@@ -355,5 +355,6 @@ async def _until_leaderless(
                 while (is_moving := await asyncio.shield(shared_check())) is None:
                     pass
             if or_stalled and not is_moving:
-                return
+                return True
             await asyncio.sleep(DOUBT_S)
+    return False
