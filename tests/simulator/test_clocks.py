@@ -5,15 +5,19 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.log.logtime import Doubt
 from kestrel.log.route import Plan
+from kestrel.timeline.stripes import is_stripe
 from tests.simulator.disasters import kill_all, restart_on
 from tests.simulator.faults import DAY_MS
+from tests.simulator.process import Process
 from tests.simulator.run import simulate
 from tests.simulator.settings import order
 from tests.simulator.test_hard_times import leading, soon
 from tests.simulator.test_named_failures import SEED, Scene
+from tests.simulator.test_stripes import SpreadScene
 from tests.simulator.test_witness import settled
 
 FIVE_NODES = 6
@@ -126,6 +130,75 @@ def test_a_restart_with_all_clocks_ahead_is_doubted_while_live_events_contradict
         world.skew_ms.clear()
         async with asyncio.timeout(5):
             await scene.send("b")
+
+    simulate(SEED, story)
+
+
+async def spread_and_stopped(world, stripes):
+    """Returns the scene, and a function that offers an impression with the true time, twice a second."""
+    scene = SpreadScene(world)
+    await scene.send("a")
+    await scene.spread(stripes)
+    log = scene.timeline.spread.stripes[0].number if stripes else scene.number
+    await asyncio.sleep(3)
+    kill_all(world)
+
+    async def send_live(seconds):
+        for turn in range(2 * seconds):
+            (chunk,) = scene.sender._route([scene.event(f"live{turn}", world.true_ms())])
+            await scene.sender._submit(replace(chunk, partition=log))
+            await asyncio.sleep(0.5)
+
+    return scene, send_live
+
+
+@pytest.mark.parametrize(("stripes", "warming_s"), [(1, 0), (1, 20), (0, 20)])
+def test_live_impressions_contradict_the_clocks_at_any_log_however_long_it_takes_to_serve(
+    monkeypatch, stripes, warming_s
+):
+    warm_up = Process.warm_up
+
+    async def slowly(process, partition):
+        await asyncio.sleep(warming_s if is_stripe(partition.number) == bool(stripes) else 0)
+        await warm_up(process, partition)
+
+    async def story(world):
+        scene, send_live = await spread_and_stopped(world, stripes)
+        monkeypatch.setattr(Process, "warm_up", slowly)
+        world.skew_ms = dict.fromkeys(world.names, 3 * 3_600_000)
+        restart_on(world, scene.number, {})
+        await send_live(80)
+        assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
+        world.skew_ms.clear()
+        async with asyncio.timeout(5):
+            await scene.send("b")
+
+    simulate(SEED, story)
+
+
+def test_an_impression_of_the_present_at_a_stripe_outweighs_the_clocks_of_the_store():
+    async def story(world):
+        scene, send_live = await spread_and_stopped(world, 1)
+        stopped_ms, world.start_ms = world.true_ms(), world.start_ms + 3 * 3_600_000
+        restart_on(world, scene.number, {})
+        await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
+        home = leading(world, scene.number)
+        home.replica.watch.hear_store(stopped_ms, home.node.now())
+        await asyncio.sleep(20)
+        assert doubt(world, scene.number) is Doubt.STORE_DIFFERS
+        await send_live(2)
+        assert doubt(world, scene.number) is None
+
+    simulate(SEED, story)
+
+
+def test_real_downtime_of_an_idle_spread_partition_ends_by_itself():
+    async def story(world):
+        scene, _ = await spread_and_stopped(world, 1)
+        world.start_ms += 3 * 3_600_000
+        restart_on(world, scene.number, {})
+        await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
+        await soon(lambda: scene.timeline.time > world.true_ms() - 5000, 15)
 
     simulate(SEED, story)
 

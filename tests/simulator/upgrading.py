@@ -21,6 +21,8 @@ HARMLESS = (
     "NodeReport.",
     "PartitionReport.",
     "AskStretch.most_bytes",
+    "AskStretch.senders_until",
+    "Report.senders_times",
     "AskHistory.is_following",
     "AskHistory.route",
 )

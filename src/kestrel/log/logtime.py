@@ -5,7 +5,7 @@ Log time never falls, so it stands still rather than follow a jump that most clo
 
 from collections.abc import Iterable
 from enum import StrEnum
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from kestrel.log.timing import Now
 
@@ -58,6 +58,7 @@ class Doubt(StrEnum):
         "clocks: they show a long pause, but etcd's are far behind them, so events are refused and answers are "
         "marked stale. Set right whichever clocks are wrong, and counting goes on by itself"
     )
+    HOME_DOUBTS = "clocks: the partition doubts a long pause, so its stripes refuse events from after that"
 
 
 HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DIFFER, Doubt.STORE_DIFFERS})
@@ -149,6 +150,12 @@ class _Pace(NamedTuple):
         return abs(time_ms - self.first_ms - 1000 * (now.monotonic - self.since)) <= 500 * SENDERS_WATCHED_S
 
 
+class Listener(Protocol):
+    def horizon(self, now: Now) -> int: ...
+
+    def hear(self, time_ms: int, now: Now) -> None: ...
+
+
 class Senders:
     """What the events that are refused after a long gap say of the time. A backlog's times stand still, or race."""
 
@@ -157,7 +164,7 @@ class Senders:
         self._newest_ms = 0
         self._paces: dict[int, _Pace] = {}
         """By band of events' times."""
-        self._is_clock_until = self._others_differed_at = float("-inf")
+        self._is_clock_until = self._others_differed_at = self._missed_at = float("-inf")
 
     @staticmethod
     def horizon(now: Now) -> int:
@@ -190,6 +197,13 @@ class Senders:
     def others_contradict(self, now: Now) -> bool:
         return now.monotonic - self._others_differed_at <= HEARSAY_S and now.monotonic < self._until
 
+    def miss(self, now: Now) -> None:
+        """Some events can't be heard at present, so silence proves nothing."""
+        self._missed_at = now.monotonic
+
+    def were_missed(self, now: Now) -> bool:
+        return now.monotonic - self._missed_at < PROBATION_S and now.monotonic < self._until
+
 
 class Watch:
     """One replica's memory of the time. A follower shows its `face`, and a leader judges by all three."""
@@ -202,7 +216,7 @@ class Watch:
         self._probation: float | None = None
         """For how long the clocks have shown the same leap."""
         self.senders: Senders | None = None
-        """While a leap is in question. The leader's host tells it the times of the events that it refuses."""
+        """While a leap is in question. The leader's host tells it the times of the events that reach its logs."""
         self._store_booted_ms: float | None = None
         """What the metadata store's clocks would show at an uptime of 0, if they were asked about this leap."""
         self.warning_ms = 0
@@ -227,6 +241,11 @@ class Watch:
         """Takes over the memory of a step, so that it outlasts moves, and restarts of some of the replicas."""
         if warning_ms and self.face(now, log_time).unstepped_ms > warning_ms + STEP_MS:
             self._booted_ms, self._since_ms = warning_ms - now.uptime * 1000, 0
+
+    @property
+    def listener(self) -> Listener | None:
+        """Who is to be told the times of the events that reach this log."""
+        return self.senders
 
     def hear_store(self, time_ms: int, now: Now) -> None:
         if self.senders:
@@ -262,7 +281,9 @@ class Watch:
         if senders.contradict(claimed, now) or senders.others_contradict(now):
             return Doubt.SENDERS_DIFFER
         store = self._store_booted_ms
-        return Doubt.STORE_DIFFERS if store is not None and claimed - store - now.uptime * 1000 > LEAP_MS else None
+        if store is not None and claimed - store - now.uptime * 1000 > LEAP_MS:
+            return Doubt.STORE_DIFFERS
+        return Doubt.LEAP if senders.were_missed(now) else None
 
     def _question(self, log_time: int, claimed: int, faces: list[Face]) -> Doubt | None:
         """Why log time should not move on to `claimed`, if it shouldn't."""

@@ -97,7 +97,7 @@ class Intake:
     ) -> Exemptions:
         """Writes all that is queued, or the first parts, one for each item of `screened`. Returns what it exempted."""
         clocks, self._credits.is_backlogged = leader.clocks(now), load.is_backlogged
-        time, senders = clocks.time, leader.replica.watch.senders
+        time, senders = clocks.time, leader.replica.watch.listener
         group: _Group = []
         size = 0
         screened = screened or [[]] * len(self.queued)

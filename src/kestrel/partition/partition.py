@@ -384,6 +384,8 @@ class Partition:
         if leader and not self._serving and self.fold and not leader.stalled and self._may_serve():
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
             self._served_through = replica.route.term, 0
+        if (senders := replica.watch.senders) and not self._hears_all_senders():
+            senders.miss(now)
         if self._checks and leader:
             self._release_checks(leader)
         for waiter, condition in self._conditions.items():
@@ -434,6 +436,10 @@ class Partition:
         floor = max(each.floor for each in (timeline, timeline.change, change) if each)
         terms = Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
         return terms if timeline.spread.takes_impressions else terms._replace(takes_impressions=False)
+
+    def _hears_all_senders(self) -> bool:
+        """Only a leader that serves is sent events, and only rounds bring it the times of its stripes' events."""
+        return self.leading and not (self.timeline.spread.stripes and self.rounds.are_stalled)
 
     def _may_serve(self) -> bool:
         """A leader that stops serving forgets its records under way. So it waits for them, as a new one does."""

@@ -24,6 +24,7 @@ class Rounds:
         self.parts_failing_since: float | None = None
         """The same for its parts of steps."""
         self._begun = self._completed = 0
+        self._completed_at = float("-inf")
         self._owed_since: float | None = None
         self._waiters: dict[asyncio.Future[None], int] = {}
 
@@ -41,6 +42,10 @@ class Rounds:
     def waited_s(self) -> float:
         """For how long readers have waited without any round being completed."""
         return 0.0 if self._owed_since is None else asyncio.get_running_loop().time() - self._owed_since
+
+    @property
+    def are_stalled(self) -> bool:
+        return asyncio.get_running_loop().time() - self._completed_at > PATIENCE_S
 
     async def await_running(self) -> None:
         """Gives a round that is under way a moment to end. A stream's update would otherwise just miss it."""
@@ -64,8 +69,8 @@ class Rounds:
 
     def complete(self) -> None:
         """For the round that began last."""
-        self._completed = self._begun
-        self._owed_since = asyncio.get_running_loop().time() if self.wanted.is_set() else None
+        self._completed, self._completed_at = self._begun, asyncio.get_running_loop().time()
+        self._owed_since = self._completed_at if self.wanted.is_set() else None
         for waiter, begun in self._waiters.items():
             if begun < self._begun and not waiter.done():
                 waiter.set_result(None)

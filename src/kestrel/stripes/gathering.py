@@ -145,11 +145,15 @@ class Gatherer:
             None if told.stamp == released.stamp else released,
             min(self._stretch_bytes, SCREENED_BYTES if may_screen(timeline) else STRETCH_BYTES),
             tuple(sorted(self._hopeless)),
+            senders.horizon(self._node.now()) if (senders := self._partition.replica.watch.senders) else 0,
         )
 
     async def _ask(self, request: AskStretch) -> Report:
         told = self._told.pop(number := request.stripe.number, _Told())
         report = await self._call(request)
+        if senders := self._partition.replica.watch.senders:
+            for time in report.senders_times:
+                senders.hear(time, self._node.now())
         if report.failure and report.hopeless:
             self._hopeless.update(report.hopeless)
             raise Unavailable(report.failure.cause)

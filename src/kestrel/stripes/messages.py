@@ -40,6 +40,8 @@ class AskStretch(Struct, frozen=True):
     """Of the stretch's events, unless its first entry has more."""
     hopeless: Annotated[Hopeless, levels.NEW] = ()
     """What stripes have reported since the last round."""
+    senders_until: Annotated[int, levels.NEW] = 0
+    """While the home doubts a long gap, it wants to know the times of arriving events, up to this one."""
 
 
 class Report(Struct, frozen=True):
@@ -52,3 +54,5 @@ class Report(Struct, frozen=True):
     """The counts under the pending epoch. None if the stripe can't screen or count under it yet."""
     failure: Failure | None = None
     hopeless: Annotated[Hopeless, levels.NEW] = ()
+    senders_times: Annotated[tuple[int, ...], levels.NEW] = ()
+    """Of the events that have arrived since the last report, whether saved or refused."""

@@ -90,7 +90,10 @@ class Reporter:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(asked_at + HOLD_S - self._node.now().monotonic):
                 await partition.intake.pass_on(asked_at)
-        return await _report(partition, state, request, await self._rules_for(partition, request), broken)
+        report = await _report(partition, state, request, await self._rules_for(partition, request), broken)
+        if isinstance(clock := partition.replica.watch, HomeClock) and (times := clock.relay(request.senders_until)):
+            return replace(report, senders_times=times)
+        return report
 
     async def _rules_for(self, partition: Partition, request: AskStretch) -> Rules:
         rules = self._rules.get(partition)
