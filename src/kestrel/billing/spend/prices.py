@@ -199,6 +199,11 @@ class PriceList:
         """The lines' amounts with what their types cost, and each campaign's JSON members for its types."""
         campaign, basic = lines.key & (1 << _SHIFT) - 1, {"impression": lines.impressions, "click": lines.clicks}
         texts, missing = [], np.zeros(len(campaign), np.int64)
+        # All the campaigns without lines share one last row, since a list of prices may name very many.
+        active = np.flatnonzero(np.bincount(campaign, minlength=campaigns))
+        row_of, rows = np.full(campaigns, len(active)), len(active) + 1
+        row_of[active] = np.arange(len(active))
+        row = row_of.take(campaign)
         for name in sorted({*self._types, *(space.type for space, _ in pairs)}):
             own = TypeLines.of(name, pairs, basic.get(name), len(campaign))
             if name in self._types:
@@ -207,10 +212,8 @@ class PriceList:
                 amounts, needs_sum = pc.add(amounts, cost).cast(AMOUNT), np.asarray(pc.not_equal(of_sum, _FREE))
                 missing += needs_sum * (own.valid - own.with_value)
                 own = own._replace(summed=own.summed + needs_sum * own.valid)
-            texts.append(
-                TypeLines(*(_sums(campaign, each, campaigns) for each in own)).as_json(name, name not in basic)
-            )
-        return amounts, as_members(texts, _sums(campaign, missing, campaigns)) if texts else None
+            texts.append(TypeLines(*(_sums(row, each, rows) for each in own)).as_json(name, name not in basic))
+        return amounts, as_members(texts, _sums(row, missing, rows)).take(row_of) if texts else None
 
     def _as_members(self, lines: pa.Table, campaigns: int) -> pa.Array:
         sums = _amounts_by(lines, "campaign", "currency").sort_by(
