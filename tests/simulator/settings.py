@@ -73,7 +73,8 @@ class History:
 
     def logged(self, partition, entry, change):
         if change.number > self.periods[partition][-1].change.number:
-            closed = self._barriers[partition][-1].announced or self._due(partition, entry.time)
+            announced = self._barriers[partition][-1].announced
+            closed = self._due(partition, entry.time) if announced is None else announced
             period = Period(entry.position, entry.time, change, closed)
             self.periods[partition].append(period)
 
@@ -82,7 +83,8 @@ class History:
             history[partition] = [each for each in history[partition] if each.position <= end]
 
     def closed_until(self, partition, time):
-        return self._barriers[partition][-1].closed or self._due(partition, time)
+        closed = self._barriers[partition][-1].closed
+        return self._due(partition, time) if closed is None else closed
 
     def _due(self, partition, time):
         last = self.periods[partition][-1]
