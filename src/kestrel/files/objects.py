@@ -118,9 +118,10 @@ class Objects:
         """The other buckets that still hold objects: an earlier --archive, perhaps that of this cluster's original."""
         self._versioned = False
         self._versions_kept_days: int | None = None
-        self._waiting: list[FileRef] = []
         self._since: float | None = None
         """Since when files have waited for an upload. It goes by no one file, as compaction may keep replacing them."""
+        self._wait_is_inherited = True
+        """What waited under the last leader goes at once, or each takeover would start its wait again."""
         self._rounds: dict[str, int] = {}
         self._damaged: set[str] = set()
         self._rounds_to_list = self._rounds_to_sign = self._rounds_to_versions = 0
@@ -190,7 +191,8 @@ class Objects:
         elsewhere = sum(counts[url] for url in self._earlier)
         timeline, now = self._partition.timeline, time.monotonic()
         waiting = offloading.waiting(timeline) if self.url or counts else []
-        self._waiting, self._since = waiting, (self._since or now) if waiting else None
+        self._since = (self._since or now) if waiting else None
+        self._wait_is_inherited &= bool(waiting)
         self.offload = Offload(
             objects=counts.total(),
             object_bytes=sizes.total(),
@@ -202,18 +204,19 @@ class Objects:
         )
 
     async def _upload_waiting(self) -> None:
-        files = self._partition.timeline.files
-        waiting = [ref for ref in self._waiting if ref.name in files and not files[ref.name].bucket]
+        if self._since is None:
+            return
+        waiting = offloading.waiting(self._partition.timeline)  # Those of the last survey may all have been merged.
         if not self.url and waiting:
             raise Unavailable("this node has no --archive, though the cluster keeps history in a bucket; give it one")
-        if not (settled := self._since is not None and time.monotonic() >= self._since + SETTLE_S):
+        if not (settled := self._wait_is_inherited or time.monotonic() >= self._since + SETTLE_S):
             waiting = [ref for ref in waiting if offloading.is_final(ref)]
         failure = await self._upload_all(sorted(waiting, key=offloading.largest_first))
         self.uploads_fail = isinstance(failure, BucketTrouble)
         if failure:
             raise Unavailable(f"{failure}; old files stay on the disks meanwhile")
         if settled:
-            self._since = None
+            self._since, self._wait_is_inherited = None, False
 
     async def _copy_earlier(self) -> None:
         """A copy of a cluster must not depend on objects that its original will delete. The oldest expire first."""
