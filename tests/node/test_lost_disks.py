@@ -79,6 +79,8 @@ def test_trust_disks_fails_while_the_partition_stays_down(start_cluster):
     cluster = start_cluster("--partitions", "1")
     cluster.kill(1, 2)
     wait_until(lambda: cluster.status()["state"] == "unavailable")
+    wait_until(lambda: cluster.status()["coordinator"] == "n0", "the survivor to coordinate")
+    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("down") == 2, "its verdict")
     result = cluster.cli("cluster", "trust-disks", "0", "--accept-loss", "--timeout", "2s")
     assert result.returncode and "two running stores" in result.stderr and "goes on" not in result.stdout
 
