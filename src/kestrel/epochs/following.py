@@ -16,7 +16,7 @@ from kestrel.cluster import changes
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.tallies import differing
-from kestrel.epochs import orders, retention, staging
+from kestrel.epochs import beside_replay, orders, retention, staging
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
@@ -140,12 +140,24 @@ class ReplayFollower:
                 await asyncio.sleep(0)
         return False
 
-    async def owed_catch_up(self, node: Host, partition: Partition) -> BeginEpoch | None:
+    async def follow_beside(self, node: beside_replay.Host, partition: Partition) -> bool:
+        """A duty of its own, since a replay's round may take hours."""
+        replay = partition.timeline.replay
+        if replay is None or replay.catches_up or partition.timeline.level < 6:
+            return False
+        owed = await self.owed_catch_up(node, partition, other_than=replay.epoch.number)
+        if owed is None or owed.replay_from is None:
+            return False
+        if (order := orders.known(node.view, owed.epoch.number)) is None or order.paused:
+            return False
+        return await beside_replay.catch_up(node, partition, owed.epoch, owed.replay_from)
+
+    async def owed_catch_up(self, node: Host, partition: Partition, other_than: int = 0) -> BeginEpoch | None:
         in_force = partition.timeline.in_force.number
         for order in orders.after(node.view, self._caught_up):
             if (number := order.epoch.number) > in_force or (number == in_force and not order.activated):
                 break
-            if (start := missed_since(partition, order)) is not None:
+            if number != other_than and (start := missed_since(partition, order)) is not None:
                 epoch = order.epoch.in_partition(partition.number)
                 make_room_for(partition, epoch)
                 return BeginEpoch(epoch, start, needs_lists=True, catches_up=True)
@@ -156,7 +168,7 @@ class ReplayFollower:
 
 
 def _is_taking_up_rules(node: Host, partition: Partition) -> bool:
-    """Those may then owe a recount, which would wait behind a staged replay for as long as that waits."""
+    """Those may then owe a recount, which before level 6 would wait behind a staged replay."""
     is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
     return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
 
@@ -184,9 +196,9 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     if not partition.state.able_to_replay:
         raise staging.lacking(node, replay.epoch)
     if replay.epoch.needs_screening():
-        # A late event that is still unarchived at the switch is seen by no task, so the leader has to screen it.
-        partition.screen.expect(number)
-        partition.rounds.switching = number
+        if partition.screen.catch_up:
+            return False
+        staging.expect_switch(partition, number)
         await partition.archive_all_written()
     return await _switch(node, partition, replay, bool(order.notice))
 
@@ -213,6 +225,8 @@ async def _switch(node: Host, partition: Partition, replay: Replay, has_notice: 
             listed = await list_emptied(node, partition, replay, "audit")
             async with staging.caught_up(node, partition, replay):
                 if timeline.switched != switched:  # A backfill may have changed any of the served counts.
+                    return True
+                if replay.epoch.needs_screening() and partition.rounds.switching != number:
                     return True
                 await list_emptied(node, partition, replay, "step", since=listed)
                 later = [f for each in published if each.after >= compared for f in each.files if f.kind == "block"]

@@ -14,7 +14,7 @@ from msgspec import Struct, json
 from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.cluster import changes
 from kestrel.counting.epoch import Exemption
-from kestrel.epochs import orders
+from kestrel.epochs import beside_replay, orders
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.following import ENFORCING, ReplayFollower
 from kestrel.epochs.host import Host
@@ -118,14 +118,26 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     for number, replays, activated in request.epochs:
         found.append(progress := _progress_of(partition, number, replays, activated))
         if progress.finished and (order := orders.known(node.view, number)) and not order.ended:
-            waits = (replay := partition.timeline.replay) is not None and not replay.catches_up
             try:
-                progress.catching_up = not waits and missed_since(partition, order) is not None
+                progress.catching_up = missed_since(partition, order) is not None
             except Unavailable:  # It has missed minutes, and can't tell at present whether it has the rules for them.
                 progress.catching_up = True
+            if progress.catching_up:
+                progress.waiting = _catch_up_obstacle(partition)
         progress.start = began.get(number)
         progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found
+
+
+def _catch_up_obstacle(partition: Partition) -> str:
+    if (replay := partition.timeline.replay) is None or replay.catches_up:
+        return ""
+    if partition.timeline.level >= 6:
+        return partition.trouble.get(beside_replay.DUTY, "")
+    return (
+        "it is in force, and recounts the windows that closed during its activation once the replay of epoch "
+        f"{replay.epoch.number} has ended, or after `kestrel cluster finish-upgrade`"
+    )
 
 
 def _progress_of(partition: Partition, number: int, replays: bool, activated: bool) -> Progress:

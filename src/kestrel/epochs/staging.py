@@ -191,6 +191,12 @@ async def _run_round(
         raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
 
 
+def expect_switch(partition: Partition, number: int) -> None:
+    """A late event that is still unarchived at the switch is seen by no task, so leaders have to screen it."""
+    partition.screen.expect(number)
+    partition.rounds.switching = number
+
+
 def lacking(node: Host, epoch: Epoch) -> Unavailable:
     return Unavailable(
         f"{node.name} lacks a counting definition or custom rule that epoch {epoch.number} names; "

@@ -85,6 +85,8 @@ class Catalog:
                 self._update(files, record.names)
             case records.Enforce() | records.Switch() | records.Cancel() | records.Expire():
                 self._update(files, files.removed)
+            case records.CaughtUp():
+                self._update(files, (*files.removed, *(ref.name for ref in record.files)))
             case records.Restore():
                 self._update(files, self.files.keys() | files.keys())
 

@@ -11,7 +11,7 @@ from kestrel import levels
 from kestrel.billing.advertisers import Census
 from kestrel.cluster import layouts
 from kestrel.configure.leader import follow_settings
-from kestrel.epochs import expiring, old_lists, old_orders
+from kestrel.epochs import beside_replay, expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
 from kestrel.epochs.retention import first_awaited
 from kestrel.epochs.staging import DUTY
@@ -52,6 +52,7 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "slow path", partial(step, patience=patience), 0.1, _is_hurried))
             tasks.create_task(_repeat(node, partition, "screening", screen_events, 0.0))
             tasks.create_task(_repeat(node, partition, DUTY, ReplayFollower().follow, 0.2))
+            tasks.create_task(_repeat(node, partition, beside_replay.DUTY, ReplayFollower().follow_beside, 0.2))
             tasks.create_task(_repeat(node, partition, ENFORCING, follow_rules, 0.1))
             tasks.create_task(_repeat(node, partition, "compaction", compact_once, 2.0))
             tasks.create_task(_repeat(node, partition, "making up for lost files", backfill, 1.0))

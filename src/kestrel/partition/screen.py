@@ -20,7 +20,7 @@ from kestrel.partition.submit import Part
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import joined
-from kestrel.timeline.epochs import during
+from kestrel.timeline.epochs import Replay, during
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -67,6 +67,8 @@ class Screen:
         self.wanted = asyncio.Event()
         self.failed_jobs = 0
         """Since the last one that succeeded."""
+        self.catch_up: Replay | None = None
+        """A recount beside the timeline's replay. While it is about to switch, it takes that one's place here."""
         self._switching = 0
         self._checked: tuple[Schedule, bool] = (), False
         self._failed_at: deque[float] = deque()
@@ -88,7 +90,7 @@ class Screen:
         found = list(epoch_ranges(timeline.fold_schedule(), start, end))
         if timeline.pending and pending_too:
             found.append((max(start, timeline.closed_until), end, timeline.pending.epoch))
-        if (replay := timeline.replay) and replay.epoch.number == self._switching:
+        if (replay := self.catch_up or timeline.replay) and replay.epoch.number == self._switching:
             found.append((max(start, replay.start), min(end, replay.governs or end), replay.epoch))
         scopes = [
             Scope(low, high, bare)

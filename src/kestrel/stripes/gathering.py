@@ -189,11 +189,12 @@ class Gatherer:
 
     def _current_rules(self) -> tuple[RulesVersion, bytes]:
         timeline, switching = self._partition.timeline, self._rounds.switching
-        replay = timeline.replay and (timeline.replay.epoch.number, timeline.replay.governs)
-        key = timeline.counting_basis(), timeline.switched, timeline.closed_until, replay, switching
+        replay = self._partition.screen.catch_up or timeline.replay
+        reach = replay and (replay.epoch.number, replay.governs)
+        key = timeline.counting_basis(), timeline.switched, timeline.closed_until, reach, switching
         if key != self._rules_key or timeline.schedule is not self._schedule:
             self._rules_key, self._schedule = key, timeline.schedule
-            self._rules = (timeline.position, switching), rules.extract(timeline)
+            self._rules = (timeline.position, switching), rules.extract(timeline, replay)
         return self._rules
 
 

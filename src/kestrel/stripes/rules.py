@@ -28,6 +28,7 @@ from kestrel.storage.store import with_files
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import RulesVersion
 from kestrel.timeline import checkpoint
+from kestrel.timeline.epochs import Replay
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import RETRY_S
 
@@ -58,12 +59,12 @@ class RulesFailHere(Unavailable):
         self.rules = rules
 
 
-def extract(timeline: Timeline) -> bytes:
-    """All that screening and counting need of a home's timeline."""
+def extract(timeline: Timeline, replay: Replay | None) -> bytes:
+    """All that screening and counting need of a home's timeline, and of the replay that may switch next."""
     start, schedule = timeline.closed_until, timeline.fold_schedule()
     if not any(epoch.needs_screening() for _, epoch in schedule):  # Otherwise late events need their minutes' epochs.
         schedule = between(schedule, start)
-    replay = timeline.replay if timeline.replay and timeline.replay.epoch.needs_screening() else None
+    replay = replay if replay and replay.epoch.needs_screening() else None
     rules = Timeline(timeline.settings, exact_until=start, archived=UNPLACED - 1, exempt=timeline.exempt)
     rules.level = timeline.level
     return checkpoint.encode(replace(rules, schedule=list(schedule), pending=timeline.pending, replay=replay))

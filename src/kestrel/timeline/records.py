@@ -187,6 +187,22 @@ class Switch(_Record, frozen=True):
     needs_lists: bool = False
 
 
+@levels.new
+class CaughtUp(_Record, frozen=True):
+    """The minutes [start, end), which closed during the epoch's activation, change to it beside another's replay."""
+
+    epoch: Epoch
+    start: int
+    end: int
+    through: int
+    switched: int
+    files: tuple[FileRef, ...]
+    """They count all records of those minutes up to `through`."""
+    exempt: tuple[Exemption, ...] = ()
+    changed: tuple[str, ...] = ()
+    restated: Restatement | None = None
+
+
 class Forgo(_Record, frozen=True):
     """The replay gives up its expired minutes, since a block of theirs is lost and can't be counted again."""
 
@@ -450,6 +466,7 @@ Record = (
     | Named
     | Sealed
     | _EpochRecord
+    | CaughtUp
     | _RuleRecord
     | _LossRecord
     | _FileRecord

@@ -47,6 +47,7 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Staged: replays.stage,
     records.Activate: replays.activate,
     records.Switch: replays.switch,
+    records.CaughtUp: replays.catch_up,
     records.Forgo: replays.forgo,
     records.Cancel: replays.cancel,
     records.Exempt: exemptions.exempt_next,

@@ -41,9 +41,7 @@ def exempt_logged(timeline: Prefix, record: records.ExemptLogged) -> bool:
     if (record.archived, record.switched) != (timeline.archived, timeline.switched) or not record.exemptions:
         return False
     for number in sorted({number for number, _ in record.exemptions}):
-        add_exemptions(timeline, number, own := [each for epoch, each in record.exemptions if epoch == number])
-        if then := timeline.accepted.get(number):  # That operator did not know of these.
-            unjudged.note(timeline.raised, number, (each for each in own if each.first <= then.position))
+        add_earlier_exemptions(timeline, number, [each for epoch, each in record.exemptions if epoch == number])
     timeline.refolded = timeline.switched = timeline.position
     return True
 
@@ -60,6 +58,13 @@ def accept_unjudged(timeline: Prefix, record: records.AcceptUnjudged) -> bool:
 def add_exemptions(timeline: Prefix, number: int, exemptions: Iterable[Exemption]) -> None:
     timeline.exempt[number] = (*timeline.exempt.get(number, ()), *exemptions)
     share_exemptions(timeline)
+
+
+def add_earlier_exemptions(timeline: Prefix, number: int, exemptions: Sequence[Exemption]) -> None:
+    """Those of records that were logged without them."""
+    add_exemptions(timeline, number, exemptions)
+    if then := timeline.accepted.get(number):  # That operator did not know of these.
+        unjudged.note(timeline.raised, number, (each for each in exemptions if each.first <= then.position))
 
 
 def note_raised(timeline: Prefix, number: int, found: Sequence[Exemption]) -> list[Exemption]:

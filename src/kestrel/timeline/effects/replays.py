@@ -1,6 +1,7 @@
 """A replay counts history again under a new epoch, out of sight, and then switches to it at once."""
 
 from kestrel.counting.caught import added
+from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import replay_end
 from kestrel.limits import RESTATEMENTS
 from kestrel.settings import END_OF_TIME
@@ -8,8 +9,9 @@ from kestrel.timeline import records
 from kestrel.timeline.absences import keeping, outside
 from kestrel.timeline.effects.block_lists import end_lack_of_lists, has_lists, keep_lists
 from kestrel.timeline.effects.common import add_files, drop_files, govern, mark_span, note_changed
-from kestrel.timeline.effects.exemptions import add_exemptions, note_raised
+from kestrel.timeline.effects.exemptions import add_earlier_exemptions, add_exemptions, note_raised
 from kestrel.timeline.epochs import Replay, during
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.prefix import Prefix
 
 
@@ -74,26 +76,56 @@ def switch(timeline: Prefix, record: records.Switch) -> bool:
         return False
     if timeline.deferred:  # The replay has counted those records, and the next step would count them again.
         return False
-    number, start, until = record.epoch, replay.start, replay.governs
-    if start >= until:  # Retention has passed all its minutes.
+    if replay.start >= replay.governs:  # Retention has passed all its minutes.
         _drop_replay(timeline, replay)
         return True
-    frozen, before = timeline.frozen(), timeline.schedule
-    keep_lists(timeline, replay.epoch.list_files())
-    govern(timeline, start, replay.epoch)
-    timeline.schedule = keeping(frozen, before, [*timeline.schedule, *(item for item in before if item[0] >= until)])
-    end_lack_of_lists(timeline, start, until)
-    note_changed(timeline, number, record.changed)
-    if record.restated and record.restated.counts:
-        timeline.restated = dict([*timeline.restated.items(), (number, record.restated)][-RESTATEMENTS:])
-    for low, high in outside(frozen, max(start, timeline.counts_floor), until):
-        mark_span(timeline, low, high, timeline.archived, "epoch")
-    timeline.replay, timeline.switched = None, timeline.position
+    _change_epoch(timeline, replay.epoch, replay.start, replay.governs, record)
+    drop_files(timeline, _replaced_blocks(timeline, replay.start, replay.governs))
+    timeline.replay = None
     if not replay.catches_up:
         timeline.replayed_events = replay.events
-    replaced = [f for f in timeline.select("block") if f.epoch != number and start <= f.start and f.end <= until]
-    drop_files(timeline, [file for file in replaced if not any(file.overlaps(*minutes) for minutes in frozen)])
     return True
+
+
+def catch_up(timeline: Prefix, record: records.CaughtUp) -> bool:
+    number, start, end = record.epoch.number, record.start, record.end
+    if (record.through, record.switched) != (timeline.archived, timeline.switched) or timeline.deferred:
+        return False
+    if not timeline.floor <= start < end <= timeline.exact_until or end != replay_end(timeline.schedule, number):
+        return False
+    if _replay_of(timeline, number) or not timeline.holds(record.epoch.list_files()):
+        return False
+    if exempt := note_raised(timeline, number, record.exempt):
+        add_earlier_exemptions(timeline, number, exempt)
+    replaced = _replaced_blocks(timeline, start, end)
+    add_files(timeline, record.files)
+    _change_epoch(timeline, timeline.with_exemptions(record.epoch), start, end, record)
+    drop_files(timeline, replaced)
+    bound_replay(timeline)
+    return True
+
+
+def _change_epoch(
+    timeline: Prefix, epoch: Epoch, start: int, until: int, record: records.Switch | records.CaughtUp
+) -> None:
+    frozen, before = timeline.frozen(), timeline.schedule
+    keep_lists(timeline, epoch.list_files())
+    govern(timeline, start, epoch)
+    timeline.schedule = keeping(frozen, before, [*timeline.schedule, *(item for item in before if item[0] >= until)])
+    end_lack_of_lists(timeline, start, until)
+    note_changed(timeline, epoch.number, record.changed)
+    if record.restated and record.restated.counts:
+        timeline.restated = dict([*timeline.restated.items(), (epoch.number, record.restated)][-RESTATEMENTS:])
+    for low, high in outside(frozen, max(start, timeline.counts_floor), until):
+        mark_span(timeline, low, high, timeline.archived, "epoch")
+    timeline.switched = timeline.position
+
+
+def _replaced_blocks(timeline: Prefix, start: int, until: int) -> list[FileRef]:
+    """Those within the minutes, unless the unfinished replay has staged them, or frozen minutes keep them."""
+    staged, frozen = timeline.replay and timeline.replay.epoch.number, timeline.frozen()
+    within = [f for f in timeline.select("block") if f.epoch != staged and start <= f.start and f.end <= until]
+    return [file for file in within if not any(file.overlaps(*minutes) for minutes in frozen)]
 
 
 def forgo(timeline: Prefix, record: records.Forgo) -> bool:
