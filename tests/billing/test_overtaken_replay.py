@@ -33,10 +33,15 @@ staging.run_task = held
 """A plugin under which a replay's tasks last for as long as a file exists."""
 
 
-def with_fraud(start_cluster, folder, monkeypatch, plugin):
+def install(plugin, folder, monkeypatch):
     (folder / "holding.py").write_text(plugin)
     for name, value in ("PYTHONPATH", folder), ("KESTREL_PLUGINS", "holding"), ("HOLD", hold := folder / "hold"):
         monkeypatch.setenv(name, str(value))
+    return hold
+
+
+def with_fraud(start_cluster, folder, monkeypatch, plugin):
+    hold = install(plugin, folder, monkeypatch)
     cluster, minute = start_cluster(*QUICK), story.days_ago(20)
     ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
     save(cluster, clicks(10, minute, publisher="bot"))
@@ -89,8 +94,10 @@ def test_activation_is_refused_once_the_cut_has_waited_in_vain(start_cluster, tm
     ok(cluster.post(f"/v1/epochs/{number}/cancel"))
 
 
-def test_a_cut_waits_for_the_recount_that_a_block_owes_behind_a_staged_replay(start_cluster, tmp_path, monkeypatch):
+def test_a_cut_waits_for_the_recount_that_a_block_owes_beside_a_staged_replay(start_cluster, tmp_path, monkeypatch):
+    hold = install(HOLD.replace("while os", "while task.epoch.number == 3 and os"), tmp_path, monkeypatch)
     (clock := Clock(tmp_path / "clock")).set(-5 * story.DAY)
+    clock.env["PYTHONPATH"] += f":{tmp_path}"
     with monkeypatch.context() as before:
         for name, value in clock.env.items():
             before.setenv(name, value)
@@ -98,7 +105,8 @@ def test_a_cut_waits_for_the_recount_that_a_block_owes_behind_a_staged_replay(st
     minute = (time.time_ns() // 10**6 - 5 * story.DAY) // MINUTE * MINUTE + 2 * MINUTE
     ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
     save(cluster, [*clicks(5, minute), *clicks(10, minute, publisher="bot")])
-    staged = order(cluster, "staged", add={"block_users": ["u"]}, replay_from=minute - story.DAY, activate=False)
+    staged = order(cluster, "staged", rules={"custom": {"none": {}}}, replay_from=minute - story.DAY, activate=False)
+    hold.touch()
     cluster.pause(1, 2)
     block = cluster.post("/v1/epochs", {"add": {"block_publishers": ["bot"]}}, node=0).json()["epoch"]
     for offset, closed in (-5 * story.DAY + 5 * MINUTE, minute), (0, minute + 4 * story.DAY):
@@ -109,9 +117,12 @@ def test_a_cut_waits_for_the_recount_that_a_block_owes_behind_a_staged_replay(st
     assert ok(polls(cluster, minute))["windows"][0]["epoch"] == 1
 
     assert wait_until(lambda: ok(cluster.post("/v1/settings", CUT, timeout=60)), "the cut")["held_back"] == [0]
-    wait_until(lambda: f"it follows epoch {staged}" in str(cluster.status()["problems"]), "the warning")
-    ok(cluster.post(f"/v1/epochs/{staged}/cancel"))
+    warning = f"epoch {block}, whose credit invoices could not get otherwise; let it finish"
+    wait_until(lambda: warning in str(cluster.status()["problems"]), "the warning")
+    assert ok(cluster.get(f"/v1/epochs/{block}"))["state"] != "active"
+    hold.unlink()
     story.reach(cluster, block, "active")
+    story.reach(cluster, staged, "staged")
     wait_until(lambda: polls(cluster, minute).status == 410, "the window to expire")
     day = minute // story.DAY * story.DAY
     period = {"advertiser": "a1", "from": day, "to": day + story.DAY}

@@ -1,12 +1,13 @@
 """`trust-disks` takes a home back in time. Its stripes keep all that they hold, and no other loss is silent."""
 
 import asyncio
+import contextlib
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict, Unavailable
+from kestrel.errors import Conflict, NotLeader, Unavailable
 from kestrel.partition.submit import Archived, Outcome
 from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
@@ -40,7 +41,11 @@ async def receipt_of_a_late_event(scene, name):
 async def check_lost(scene, cursor, receipt):
     assert scene.timeline.has_lost(cursor)
     with pytest.raises(Conflict, match="lost"):
-        await call(scene.world, "client", scene.leader.name, receipt, 2)
+        async with asyncio.timeout(2):
+            while True:
+                with contextlib.suppress(NotLeader):  # A leader serves nothing while it builds its fold again.
+                    await call(scene.world, "client", scene.leader.name, receipt, 2)
+                    break
 
 
 @pytest.mark.parametrize(("stripes_before", "first_round_after_s"), [(0, 0), (1, 0), (1, 3)])
