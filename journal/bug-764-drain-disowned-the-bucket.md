@@ -11,7 +11,7 @@ Found by a model that tested the fix of [bug 624](bug-624-cluster-disowns-its-bu
 **What failed.** To spare drains during an outage, that leader at first held up only drains of three nodes or more. The next model got the alarm with two drains in a row, and had a drain of three gateways held up for nothing.
 
 **Cost.** After a change of leader, a store's drain ends only once the bucket answers. Its data moves meanwhile, and a stopped node can still be removed.
-Nodes that drain beside it wait too, and `drain --wait` doesn't say why.
+Other nodes that drained beside it waited too, which was [bug 823](bug-823-drains-wait-without-a-reason.md).
 The alarm still comes if all three machines die in turn within one outage of the bucket.
 
 **Test.** `tests/bucket/test_draining_owners.py`.

@@ -23,3 +23,17 @@ def test_a_drain_of_replicas_waits_for_the_bucket(start_cluster, s3: S3, old):
     assert not drained()
     s3.server.client.create_bucket(Bucket=bucket)
     wait_until(drained, "the drain to end")
+
+
+def test_only_stores_wait_for_the_bucket_and_the_command_says_why(start_cluster, s3: S3):
+    def states():
+        return {node["name"]: node["state"] for node in cluster.status()["nodes"]}
+
+    cluster = start_cluster("--partitions", "1", "--archive", f"s3://{s3.name}-never")
+    cluster.add_node()
+    gateway = f"n{cluster.add_node('--roles', 'gateway')}"
+    wait_until(lambda: gateway in states(), "the gateway to join")
+    drain = "cluster", "drain", "n0", gateway, "--wait", "--timeout", "1s"
+    wait_until(lambda: "owners/0" in cluster.cli(*drain).stderr.partition("gave up waiting")[2], "the reason")
+    wait_until(lambda: states()[gateway] == "drained", "the gateway's drain to end")
+    assert states()["n0"] != "drained"

@@ -82,3 +82,17 @@ async def test_a_file_that_was_salvaged_before_its_record_stays_in_place(rig):
     await rig.publish(ref)
     await rounds(rig, "abc", garbage.WRITER_ROUNDS)
     assert rig.copies(ref) == "abc"
+
+
+async def test_a_frozen_holder_is_named_since_it_may_have_the_file(rig, monkeypatch):
+    ref, _ = await lose(rig)
+    call = rig.nodes["a"].network.call
+
+    async def unless_frozen(node, *others, **options):
+        if node == "b":
+            raise Unconfirmed("it is silent")
+        return await call(node, *others, **options)
+
+    monkeypatch.setattr(rig.nodes["a"].network, "call", unless_frozen)
+    with pytest.raises(Conflict, match="may not be lost: node b is connected"):
+        await rig.nodes["a"].files.search([ref])

@@ -115,15 +115,19 @@ def _drain(client: Client, args: argparse.Namespace) -> None:
                 raise NotFound(f"node {removed[0]} was removed before it was seen drained; look at `kestrel status`")
             left = [f"{name} is {states[name]}" for name in names if states[name] not in ("drained", "stopped")]
             causes = [problem.what for problem in status.problems if problem.subject == "cluster"]
-            return "; ".join(left + causes) if left else ""
+            return "; ".join(left + (causes or _drain_obstacles(client, names))) if left else ""
 
         _poll(obstacle, timeout_ms)
         say(f"Drained. Stop them, then run `{options.command(args, 'cluster', 'remove', *names)}`.")
 
 
+def _drain_obstacles(client: Client, names: list[str]) -> list[str]:
+    return [*client.call("POST", "/v1/drain-check", {"nodes": names})["obstacles"]]
+
+
 def _warn_of_obstacles(client: Client, names: list[str], yes: bool) -> None:
     """Such a drain still moves the leaders away, so a script's goes ahead."""
-    if obstacles := client.call("POST", "/v1/drain-check", {"nodes": names})["obstacles"]:
+    if obstacles := _drain_obstacles(client, names):
         note(f"Warning: this drain can't finish as things stand: {'; '.join(obstacles)}.")
         if sys.stdin.isatty() and not yes and input("Drain anyway? [y/N] ").strip().lower() not in ("y", "yes"):
             raise Invalid("nothing was drained")

@@ -69,9 +69,14 @@ async def describe(node: "Host", all_nodes: bool = True) -> Status:
     status = await node.control.status(all_nodes)
     if status.state != "unavailable" and any(listed.draining for listed in status.nodes):
         whole = status if len(status.nodes) == status.summary.nodes else await node.control.status(all_nodes=True)
-        with contextlib.suppress(Unavailable):
-            if emptied := await _emptied(node, [listed.name for listed in whole.nodes if listed.draining]):
-                return await node.control.status(all_nodes, emptied)
+        draining, emptied = [listed for listed in whole.nodes if listed.draining], set[str]()
+        for stores in True, False:  # Only stores wait for the bucket.
+            with contextlib.suppress(Unavailable):
+                emptied |= await _emptied(
+                    node, [each.name for each in draining if (Role.STORE in each.roles) == stores]
+                )
+        if emptied:
+            return await node.control.status(all_nodes, emptied)
     return status
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from kestrel import levels
-from kestrel.errors import Unconfirmed, Unreachable
+from kestrel.errors import Conflict, Unconfirmed, Unreachable
 from kestrel.net.rpc import Network
 from kestrel.storage.copies import PARTIAL, Copies
 from kestrel.storage.store import FileStore, UnreadableFile, look_up
@@ -34,16 +34,21 @@ def install(network: Network, copies: Copies) -> None:
 
 
 async def describe(network: Network, nodes: Iterable[str], ref: FileRef) -> str:
-    """Empty if none of those that answer has any."""
+    """Empty if none of those that run has any. Raises `Conflict` if one is frozen."""
     answers = await asyncio.gather(*map(partial(_ask, network, ref), sorted(nodes)))
     return "; ".join(each for answer in answers for each in answer)
 
 
 async def _ask(network: Network, ref: FileRef, node: str) -> list[str]:
-    with contextlib.suppress(Unreachable, Unconfirmed):
-        sizes = await network.call(node, AskUnfinished(ref), dict[str, int], _ASK_S)
+    for _ in range(2):
+        try:
+            sizes = await network.call(node, AskUnfinished(ref), dict[str, int], _ASK_S)
+        except Unreachable:
+            return []
+        except Unconfirmed:
+            continue
         return [f"{node} has {size:,} of its {ref.size:,} bytes in {path}" for path, size in sizes.items()]
-    return []
+    raise Conflict(f"{ref.name} may not be lost: node {node} is connected, but does not answer. Mend or stop that node")
 
 
 def _find(store: FileStore, ref: FileRef) -> dict[str, int]:
