@@ -354,6 +354,9 @@ def about_nodes(
             troubles["warning", "nearly out of disk, so it gets no new data", "Free some space, or add nodes."].append(
                 name
             )
+        if record.is_cut_from_store:
+            what = "cut off from the metadata store, so it hears of no order and can take over nothing"
+            troubles["warning", what, "Mend the link to etcd, and stop no other node meanwhile."].append(name)
         if slow := record.report.slow:
             what = f"machine {record.member.machine} has a slow {slow}, so work moves away from it"
             troubles["warning", what, "Mend the machine, or drain it. The node's log has the figures."].append(name)

@@ -21,7 +21,7 @@ from kestrel.cluster.records import CoordinatorTerm, Member
 from kestrel.cluster.reports import NodeReport
 from kestrel.cluster.view import ClusterView
 from kestrel.control import election
-from kestrel.control.coordinator import Coordinator
+from kestrel.control.coordinator import WITHOUT_STORE_S, Coordinator
 from kestrel.control.diagnosis import describe
 from kestrel.control.messages import (
     AskCheckIn,
@@ -39,6 +39,7 @@ from kestrel.control.messages import (
     Healths,
     Homes,
     Relayed,
+    TryStore,
 )
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
 from kestrel.control.speed import STEAL_EVERY_S, Speedometer
@@ -61,6 +62,8 @@ _SOON_S = 0.05
 _MISSED_BEFORE_WARNING = 3
 _USAGE_EVERY_S = 2.0
 _RELAYS = 2
+_CUT_FROM_STORE_S = 2 * WITHOUT_STORE_S
+"""If the store is down for all nodes, the coordinator has said so by then."""
 
 
 class Reporter(Protocol):
@@ -97,6 +100,8 @@ class Control:
         self._name = node.config.name
         self._run = secrets.token_hex(4)
         self._leaving = False
+        self._cut_since = math.inf
+        """Since then this node has lacked the store, and the coordinator has not."""
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
         self._speed = Speedometer()
@@ -111,6 +116,7 @@ class Control:
         network.handle(AskCheckIn, self._answer_check_in)
         network.handle(AskCoordinatorsCheckIn, lambda _: self._ask(AskCheckIn(), CheckIn, _ASK_S))
         network.listen(Relayed, self._pass_on)
+        network.handle(TryStore, self._try_store)
         network.handle(AskTenure, self._tell_tenure)
         network.handle(CheckIn, self._as_coordinator(Coordinator.check_in))
         network.handle(AskHealth, self._as_coordinator(Coordinator.health))
@@ -124,6 +130,11 @@ class Control:
     @property
     def leaving(self) -> bool:
         return self._leaving
+
+    @property
+    def is_cut_from_store(self) -> bool:
+        """Such a node must not lead, since it would hear of no order or plan."""
+        return bool(self._view.meta.problem) and time.monotonic() > self._cut_since + _CUT_FROM_STORE_S
 
     async def run(self) -> None:
         self._view_changed()
@@ -254,6 +265,9 @@ class Control:
                 log.warning("can't report to the coordinator: %s", error)
             return None
         self._missed = 0
+        others_have_store = self._view.level >= 6 and not reply.lacks_store  # Earlier releases don't say.
+        is_cut = others_have_store and self._view.meta.problem
+        self._cut_since = min(self._cut_since, time.monotonic()) if is_cut else math.inf
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s
@@ -304,7 +318,20 @@ class Control:
             nearest_zone_ms=math.ceil(1000 * self._view.distances.nearest_s),
         )
         view = self._view
-        return CheckIn(self._name, self._run, report, self._leaving, view.me.address, view.revocations, self._untold)
+        return CheckIn(
+            self._name,
+            self._run,
+            report,
+            self._leaving,
+            view.me.address,
+            view.revocations,
+            self._untold,
+            self.is_cut_from_store,
+        )
+
+    async def _try_store(self, _: TryStore) -> str:
+        await self._view.meta.try_writing()
+        return self._view.meta.problem
 
     async def _answer_check_in(self, _: AskCheckIn) -> CheckIn:
         return self._my_check_in()

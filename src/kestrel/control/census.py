@@ -8,8 +8,8 @@ from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.reports import Shortfall
 from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
-from kestrel.control.messages import AskCheckIn, CheckIn
-from kestrel.errors import KestrelError
+from kestrel.control.messages import AskCheckIn, CheckIn, TryStore
+from kestrel.errors import KestrelError, Unreachable
 from kestrel.files.rereading import RereadLog
 from kestrel.files.shortfall import TakeCensus
 from kestrel.log.route import Route
@@ -18,6 +18,7 @@ from kestrel.net.rpc import Network
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
 _ASK_S = 2.0
+_WRITE_S = 5.0
 _COUNT_S = 10.0
 
 
@@ -28,6 +29,7 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, 
         return ["the cluster is forming"]
     # Files are counted only if the rest is well, since that makes every holder look at its disk.
     obstacles = await _of_store(view) or await _of_replicas(network, routes.values())
+    obstacles = obstacles or await _of_links_to_store(network, routes.values())
     obstacles = obstacles or await _of_saving(network, routes.values())
     obstacles = obstacles or [
         *filter(None, await asyncio.gather(*(_of_logs(network, route, waited_s) for route in routes.values())))
@@ -78,6 +80,22 @@ async def _of_replicas(network: Network, routes: Iterable[Route]) -> list[str]:
         for name in route.nodes:
             voters.setdefault(name, []).append(route)
     return [obstacle for found in await asyncio.gather(*(ask(*pair) for pair in voters.items())) for obstacle in found]
+
+
+async def _of_links_to_store(network: Network, routes: Iterable[Route]) -> list[str]:
+    """A replica needs its own link to take over."""
+
+    async def ask(name: str) -> str:
+        try:
+            problem = await network.call(name, TryStore(), str, _WRITE_S)
+        except Unreachable:  # It has just answered, so it runs an earlier release.
+            return ""
+        except KestrelError as error:
+            problem = str(error)
+        return problem and f"node {name} can't write to the metadata store: {problem}"
+
+    names = sorted({name for route in routes for name in route.nodes})
+    return list(filter(None, await asyncio.gather(*map(ask, names))))
 
 
 async def _of_saving(network: Network, routes: Iterable[Route]) -> list[str]:

@@ -25,6 +25,8 @@ class CheckIn(Struct, frozen=True, gc=False):
     """A digest of the tokens that it knows to be revoked. They spread this way too, in case the store fails first."""
     revoked: frozenset[str] = frozenset()
     """Those that the coordinator's last answer lacked."""
+    is_cut_from_store: Annotated[bool, levels.NEW] = False
+    """It has lacked the metadata store for a while, and the coordinator has not."""
 
 
 class CheckedIn(Struct, frozen=True, gc=False):
@@ -58,6 +60,12 @@ class AskTenure(Struct, frozen=True):
 @topic(0x01E3B523)
 class AskCheckIn(Struct, frozen=True):
     """Answered by any node with a `CheckIn`. Status uses it while there is no coordinator."""
+
+
+@levels.new
+@topic(0x82F5C36A)
+class TryStore(Struct, frozen=True):
+    """Answered by any node with why it can't write to the metadata store just now. Empty if it can."""
 
 
 @topic(0x053513D2)

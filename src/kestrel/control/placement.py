@@ -56,7 +56,7 @@ class Condition(IntEnum):
     UNKNOWN = 2
     """A new coordinator has not heard from it yet."""
     LEAVING = 3
-    """It runs, but must not lead: it is stopping or draining, or its disk is full."""
+    """It runs, but must not lead: it is stopping or draining, its disk is full, or it lacks the metadata store."""
     DOWN = 4
 
 

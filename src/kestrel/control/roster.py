@@ -56,6 +56,10 @@ class Record:
         return self.check_in.report if self.check_in and self.liveness == Liveness.UP else NodeReport()
 
     @property
+    def is_cut_from_store(self) -> bool:
+        return self.liveness == Liveness.UP and self.check_in is not None and self.check_in.is_cut_from_store
+
+    @property
     def short_of_disk(self) -> bool:
         return self.has_less_disk_than(4 * limits.FREE_DISK_BYTES)
 
@@ -188,7 +192,8 @@ def _condition(record: Record, now: float) -> Condition:
     if record.liveness in (Liveness.DOWN, Liveness.GONE):
         return Condition.DOWN
     stopping = record.check_in is not None and record.check_in.leaving
-    if stopping or record.member.draining or record.has_less_disk_than(limits.FREE_DISK_BYTES):
+    is_unable = record.is_cut_from_store or record.has_less_disk_than(limits.FREE_DISK_BYTES)
+    if stopping or record.member.draining or is_unable:
         return Condition.LEAVING
     suspect = now < record.suspect_until
     if record.check_in is None:

@@ -1,0 +1,40 @@
+"""Some nodes can't reach the metadata store, and reach everything else."""
+
+import asyncio
+
+from kestrel.control.census import find_obstacles
+from tests.simulator.fleet.run import simulate
+
+
+async def census_at(world, name):
+    node, context = world.processes[name].node, world.processes[name].context.copy()
+    return await world.loop.create_task(find_obstacles(node.view, node.network, node.leaders, None), context=context)
+
+
+def test_the_census_and_status_name_a_replica_that_could_not_take_over():
+    async def story(world):
+        await world.create(3)
+        coordinator = (await world.status()).coordinator
+        cut = next(name for name in world.hosts if name != coordinator)
+        world.etcd.serves = lambda process: process.name != cut
+        assert f"node {cut} can't write to the metadata store" in str(await census_at(world, coordinator))
+        status = await world.until(lambda status: "cut off from the metadata" in str(status.problems), "it is said", 20)
+        assert status.state == "degraded"
+        del world.etcd.serves
+        await world.until_healthy()
+
+    simulate(0, story)
+
+
+def test_an_outage_of_the_whole_store_blames_no_node_and_moves_no_leader():
+    async def story(world):
+        await world.create(3)
+        routes, world.etcd.serves = world.routes, lambda _: False
+        for second in range(60):
+            if second == 40:
+                del world.etcd.serves
+            await asyncio.sleep(1)
+            assert not any(process.node.control.is_cut_from_store for process in world.working())
+        assert world.routes == routes
+
+    simulate(0, story)
