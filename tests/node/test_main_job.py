@@ -11,7 +11,6 @@ import pytest
 
 from kestrel.times import parse_minute
 from tests.cluster import event, wait_until
-from tests.known_bugs.clusters import with_startup_code
 
 ADVERTISERS = [f"a{number}" for number in range(6)]
 HOLDING_STEPS = """
@@ -95,7 +94,8 @@ class Load:
 
 def test_last_provisional_counts_equal_first_exact_counts(start_cluster, tmp_path, monkeypatch):
     hold = tmp_path / "hold"
-    monkeypatch.setenv("PYTHONPATH", with_startup_code(tmp_path, HOLDING_STEPS.format(flag=str(hold)))["PYTHONPATH"])
+    (tmp_path / "sitecustomize.py").write_text(HOLDING_STEPS.format(flag=str(hold)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     cluster = start_cluster("--lateness", "20s", "--partitions", "2")
     with Load(cluster, late_by_ms=10_000) as load:
         load.wait_for_more()
