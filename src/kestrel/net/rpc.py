@@ -70,6 +70,7 @@ class Network:
         self._accepted: dict[tuple[str, bool], Accepted] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
         self._server: asyncio.Server | None = None
+        self._is_closed = False
 
     async def start(self, host: str, port: int) -> None:
         accept = partial(Accepted, self._identity, self.counters, self._track, self._receive)
@@ -80,6 +81,7 @@ class Network:
         self._spawn(self._close_idle_links())
 
     async def close(self) -> None:
+        self._is_closed = True
         if self._server:
             self._server.close()
         for link in self._links.values():
@@ -196,6 +198,8 @@ class Network:
         if not is_open:
             if self._accepted.get(key) is connection:
                 del self._accepted[key]
+        elif self._is_closed:  # It was accepted just before.
+            connection.abort()
         elif connection.proven:
             # What is left on the peer's former connection must not arrive after its newer messages.
             if former := self._accepted.get(key):
