@@ -25,8 +25,9 @@ from kestrel.partition.submit import Submit
 from kestrel.serving import direct
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.storage.store import FileStore, MissingFiles, Unfetchable
-from kestrel.stripes import service
+from kestrel.stripes import ending, service
 from kestrel.timeline.records import Placed
+from kestrel.troubles import Troubles
 from tests.simulator import deferring, failing_calls, stripes
 from tests.simulator.disk import Wal
 from tests.simulator.loop import OWNER
@@ -60,6 +61,8 @@ class Process:
         service.install(self)
         self.spawn(self.replication.run())
         self.spawn(filing.run(self))
+        self.troubles = Troubles(name)
+        self.spawn(ending.run(self, self.troubles))
 
     def now(self):
         world = self.world

@@ -66,6 +66,7 @@ from kestrel.slowpath import loss_api
 from kestrel.sources import endpoint as sources
 from kestrel.storage.wal import Wal
 from kestrel.storage.wal.carrying import Carrier
+from kestrel.stripes import ending
 from kestrel.stripes import service as stripes
 from kestrel.stripes.loading import keep_worker_ready
 from kestrel.stripes.merging import keep_merged
@@ -229,6 +230,7 @@ class Node:
             "care of files": self.files.run,
             "log scrub": partial(scrub_logs, self),
             "emptying old log files": partial(Carrier(self.wal).run, lambda: self.view.level),
+            ending.DUTY: partial(ending.run, self, self._troubles),
             "filing invoices": partial(filing.run, self),
             "sampling": self._spot_checks.run,
             "asking for the senders' time": partial(other_clocks.ask_senders, self),

@@ -75,7 +75,7 @@ class Replication:
         self._unwanted_since: dict[int, float] = {}
         self._asking: set[int] = set()
         node.network.listen(Bundle, self._receive)
-        node.network.converse(Submit, self._submit)
+        node.network.converse(Submit, self.submit)
         node.network.handle(Archived, self._archived)
         node.network.handle(layouts.AskLayout, self._layout)
         node.network.handle(AskLogEnd, self._log_end)
@@ -158,14 +158,14 @@ class Replication:
                 self._open(route)
 
     async def _retire(self) -> None:
-        """Delete the logs that have ended or moved away, once the metadata store confirms it."""
+        """Stop the logs that have ended, and delete those that have moved away once the metadata store confirms it."""
         node = self.node
         while True:
             await asyncio.sleep(RETIRE_AFTER_S / 6)
             now = self.node.now().monotonic
-            for number in {*self.partitions, *node.wal.partitions()}:
+            for number in list(self.partitions):
                 if layouts.has_ended(node.view.documents, number):
-                    self._delete(number)
+                    self.partitions.pop(number).close()  # `stripes/ending.py` deletes it.
             held = {*self.partitions, *node.wal.partitions()} & node.view.routes.keys()
             unwanted = [number for number in held if not self._wanted(node.view.routes[number])]
             self._unwanted_since = {number: self._unwanted_since.get(number, now) for number in unwanted}
@@ -200,7 +200,7 @@ class Replication:
                 self._syncers.arrive(partition.number, self._linger_s, now.monotonic)
             self.wake(partition, wholly=False)
 
-    def _submit(self, session: Session, message: Submit) -> None:
+    def submit(self, session: Session, message: Submit) -> None:
         now = self.node.now().monotonic
         for part in message.parts:
             if (partition := self.partitions.get(part.partition)) and not self._bounces.follows_one(session, part):

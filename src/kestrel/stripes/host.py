@@ -5,11 +5,14 @@ from collections.abc import Coroutine
 from typing import Any, Protocol, TypeVar
 
 from kestrel.slowpath.host import Host as SlowPathHost
+from kestrel.storage.wal import Wal
 
 T = TypeVar("T")
 
 
 class Host(SlowPathHost, Protocol):
+    wal: Wal
+
     @property
     def closed(self) -> str: ...
 

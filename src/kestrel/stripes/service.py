@@ -2,7 +2,7 @@
 
 from kestrel.net.parcels import Parcels
 from kestrel.slowpath import parts, salvaging
-from kestrel.stripes import compacting, lending, resizing, warming
+from kestrel.stripes import compacting, ending, lending, resizing, warming
 from kestrel.stripes.host import Host
 from kestrel.stripes.loading import Divider
 from kestrel.stripes.reporting import Reporter
@@ -15,6 +15,7 @@ def install(node: Host) -> None:
     warming.install(node)
     resizing.install(node)
     compacting.install(node)
+    ending.install(node)
     salvaging.install(node)
     Divider(node)
     Reporter(node)
