@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from kestrel.archive import copied, index
 from kestrel.archive.frames import FrameWriter
-from kestrel.archive.parquet import Group, GroupReader, describe, open_writer, read_back
+from kestrel.archive.parquet import Group, GroupReader, Origin, describe, open_writer, read_back
 from kestrel.archive.records import Records
 from kestrel.archive.schema import whole
 from kestrel.archive.series import Integers, group_rows, sort_order
@@ -39,6 +39,7 @@ def write_archive(
     filter_bits: int,
     level: int = 0,
     last_use: bool = False,
+    origin: Origin | None = None,
 ) -> tuple[FileRef, FileRef]:
     """Writes some of the records, given as indexes in log order. After their `last_use`, they are gone."""
     name, path = store.new(partition, ".parquet")
@@ -76,7 +77,7 @@ def write_archive(
             )
             filters.append(index.write_filter(index_file, group, records.keys[members], filter_bits))
         groups = [each.group for each in filters]
-        writer.add_key_value_metadata(describe(groups) | copied.describe(chunks.values()))
+        writer.add_key_value_metadata(describe(groups, origin) | copied.describe(chunks.values()))
         index.finish_index(index_file, filters)
     if chunks:
         copied.point_footer_at(path, chunks)

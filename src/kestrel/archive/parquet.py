@@ -20,6 +20,7 @@ from kestrel.archive import pages, thrift
 from kestrel.archive.footers import Footers
 from kestrel.archive.frames import check_format, damage_in, raise_unreadable
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
+from kestrel.counting.shares import Share
 from kestrel.errors import Unavailable
 from kestrel.levels import trimmed
 from kestrel.storage.ranges import Range, Remote
@@ -93,16 +94,29 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     """It has the pages of `copied.py`. Every other row group is sorted by advertiser."""
 
 
+class Origin(Struct, frozen=True, gc=False):
+    """Of a merged archive. It tells what the file holds even if the log has lost the record of that merge."""
+
+    position: int
+    """The merge took whole archives that the log listed at this position."""
+    start: int
+    """It kept all their records from this minute on."""
+    share: Share | None
+
+
 class _Listing(Struct):
     format: int
     groups: msgspec.Raw
+    origin: Annotated[Origin | None, levels.NEW] = None
 
 
-def describe(groups: Sequence[Group]) -> dict[str, str]:
+def describe(groups: Sequence[Group], origin: Origin | None = None) -> dict[str, str]:
     """The file's key-value metadata. Parquet's own footer has no checksum, so readers never skip data by it."""
     format = TYPED_FORMAT if any(group.added_types for group in groups) else FORMAT
     format = NEWEST_FORMAT if any(group.in_log_order for group in groups) else format
-    listing = msgspec.json.encode({"format": format, "groups": trimmed(groups)})
+    listing = msgspec.json.encode(
+        {"format": format, "groups": trimmed(groups), **({"origin": origin} if origin else {})}
+    )
     return {_LISTING: listing.decode(), _CHECKSUM: xxh3_64_hexdigest(listing)}
 
 
@@ -147,8 +161,8 @@ def write_footer(file: BinaryIO, footer: thrift.Fields) -> None:
     file.write(encoded + len(encoded).to_bytes(4, "little") + MAGIC)
 
 
-def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
-    """The row groups, and the `chunk_of` each column in each."""
+def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64], Origin | None]:
+    """The second part has the `chunk_of` each column in each row group."""
     with _reporting_damage(path), path.open("rb") as file:
         footer, size = read_footer(file, {FILE_METADATA: None, FILE_GROUPS: {GROUP_COLUMNS: pages.CHUNK_FIELDS}})
         metadata = metadata_of(footer)
@@ -162,7 +176,7 @@ def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
         chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)
         if chunks.min() < 0 or chunks[..., :2].max() > size:
             raise ValueError("a column lies outside the file")
-    return groups, chunks
+    return groups, chunks, listing.origin
 
 
 _contents = Footers(_read_contents, lambda contents: len(contents[0]))
@@ -170,6 +184,10 @@ _contents = Footers(_read_contents, lambda contents: len(contents[0]))
 
 def groups_of(path: Source) -> list[Group]:
     return _contents(path)[0]
+
+
+def origin_of(path: Source) -> Origin | None:
+    return _contents(path)[2]
 
 
 def column_ranges(file: Remote, number: int, names: Iterable[str]) -> list[Range]:
@@ -182,7 +200,7 @@ class GroupReader:
     """Reads one row group, a column at a time. The file stays open for as long as this object lives."""
 
     def __init__(self, path: Source, number: int) -> None:
-        groups, chunks = _contents(path)
+        groups, chunks, _ = _contents(path)
         self._path, self._number, self._rows, self._chunks = path, number, groups[number].rows, chunks[number].tolist()
         with _reporting_damage(path):
             self._file = path if isinstance(path, Remote) else Reader(path)

@@ -13,6 +13,7 @@ from kestrel.archive.parquet import (
     GROUP_COLUMNS,
     MAGIC,
     GroupReader,
+    Origin,
     describe,
     groups_of,
     read_back,
@@ -33,7 +34,9 @@ _COLUMN_DETAILS, _COLUMN_OFFSETS = 3, (2,)
 _DETAIL_OFFSETS = (9, 10, 11)
 
 
-def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level: int) -> tuple[FileRef, FileRef]:
+def splice(
+    store: FileStore, partition: int, archives: Sequence[FileRef], level: int, origin: Origin | None = None
+) -> tuple[FileRef, FileRef]:
     """The archives and their indexes must be on the file store, and verified."""
     name, path = store.new(partition, ".parquet")
     sources = [store.path(archive.name) for archive in archives]
@@ -41,7 +44,8 @@ def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level:
     with path.open("wb") as out:
         out.write(MAGIC)
         footers = [_append(source, out) for source in sources]
-        metadata = [{1: (BINARY, key.encode()), 2: (BINARY, text.encode())} for key, text in describe(groups).items()]
+        described = describe(groups, origin).items()
+        metadata = [{1: (BINARY, key.encode()), 2: (BINARY, text.encode())} for key, text in described]
         joined: Fields = footers[0] | {
             _FILE_ROWS: (I64, sum(group.rows for group in groups)),
             FILE_GROUPS: (LIST, (STRUCT, [group for footer in footers for group in thrift.items(footer, FILE_GROUPS)])),

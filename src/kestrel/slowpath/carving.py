@@ -7,10 +7,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel.archive.parquet import Group, groups_of
+from kestrel.archive.parquet import Group, groups_of, origin_of
 from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.series import Integers
+from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.routing import are_in_share
+from kestrel.counting.text import Mask
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 from kestrel.slowpath.compaction import REWRITE_BYTES, rewrite_records
@@ -31,18 +33,38 @@ class Search(Struct, frozen=True):
     strays: list[FileRef] = []
     """The unlisted archives in the bucket. They are searched beside this node's `salvage/`."""
     salt: bytes = b""
+    start: int = 0
+    """The records of earlier minutes have expired."""
+    needs_origin: bool = False
+    """Another share's archive is unreadable too, and only an origin tells its records from these."""
+    found: list[FileRef] = []
+    """Archives in which other nodes have put some of the records."""
+    in_part: bool = False
+    """Whether to write the records that are found even if some are missing."""
+
+    @property
+    def owed(self) -> int:
+        return sum(file.rows for file in self.lost) - sum(file.rows for file in self.found)
 
 
-def carve(store: FileStore, search: Search) -> tuple[FileRef, ...]:
+class Carved(Struct, frozen=True):
+    rows: int = 0
+    """How many it found, whether or not it wrote them."""
+    files: tuple[FileRef, ...] = ()
+
+
+def carve(store: FileStore, search: Search) -> Carved:
     """New archives with the lost ones' records. It takes no record that they lacked, so the right number means all."""
-    lost, salt, pieces = search.lost, search.salt, list(_find(store, search))
-    if sum(len(rows) for _, rows in pieces) != sum(file.rows for file in lost):
-        return ()
+    lost, parts = search.lost, _candidates(store, search)
+    pieces = _find(store, search, parts)
+    rows = _rows_in(pieces)
+    if rows != search.owed and not (search.in_part and rows < search.owed):
+        pieces = [] if search.in_part else _unexpired(store, search, parts)
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
     for batch in _batches(pieces):
-        readings = (Reading(part).take(rows) for part, rows in batch)
-        written += rewrite_records(store, partition, readings, sum(len(rows) for _, rows in batch), salt, level)
-    return tuple(replace(file, share=lost[0].share) for file in written)
+        readings = (Reading(part).take(some) for part, some in batch)
+        written += rewrite_records(store, partition, readings, _rows_in(batch), search.salt, level)
+    return Carved(rows, tuple(replace(file, share=lost[0].share) for file in written))
 
 
 def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
@@ -50,25 +72,76 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
     return one.start < other.end and other.start < one.end and one.first <= other.last and other.first <= one.last
 
 
-def _find(store: FileStore, search: Search) -> Iterator[_Piece]:
-    """Several salvaged archives may hold a record. It is taken from the first."""
+def _candidates(store: FileStore, search: Search) -> list[Part]:
+    def is_of_share(part: Part) -> bool:
+        if origin := origin_of(part.path):
+            return origin.share == share
+        return not search.needs_origin and (not share or are_in_share(Reading(part).events(), share))
+
     lost, share = search.lost, search.lost[0].share
     sources = [*salvaged_archives(store, partition_of_file(lost[0].name)), *store.sources(search.strays)]
-    parts = [part for part in _parts(sources) if any(meet(part.group, file) for file in lost)]
-    parts = [part for part in parts if not share or are_in_share(Reading(part).events(), share)]  # No merge mixes them.
-    listed = Selection().parts(store, search.others) if parts else []
-    for number, part in enumerate(parts):
-        reading, keep = Reading(part), np.zeros(part.group.rows, np.bool_)
-        position, minute = _positions(part), reading.stored("time").to_numpy() // MINUTE_MS
-        for file in (file for file in lost if meet(part.group, file)):
-            keep |= (file.first <= position) & (position <= file.last) & (file.start <= minute) & (minute < file.end)
+    return [part for part in _parts(sources) if any(meet(part.group, file) for file in lost) and is_of_share(part)]
+
+
+def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int = 0) -> list[_Piece]:
+    """Several salvaged archives may hold a record. It is taken from the first."""
+    listed, pieces = Selection().parts(store, [*search.others, *search.found]) if parts else [], list[_Piece]()
+    for part in parts:
+        position, keep = _positions(part), _may_be_of(search.lost, part).any(axis=0) & (_minutes(part) >= start)
         for after, before in search.given_up:
-            keep &= (position <= after) | (before <= position)
-        for other in (*listed, *parts[:number]):
+            if _merged_at(part) < before:  # A later merge took only records that had outlived that loss.
+                keep &= (position <= after) | (before <= position)
+        for other, rows in (*((each, slice(None)) for each in listed), *pieces):
             if other.path != part.path and meet(other.group, part.group) and keep.any():
-                keep &= ~np.isin(position, _positions(other))
+                keep &= ~np.isin(position, _positions(other)[rows])
         if keep.any():
-            yield part, keep.nonzero()[0]
+            pieces.append((part, keep.nonzero()[0]))
+    return pieces
+
+
+def _unexpired(store: FileStore, search: Search, parts: Sequence[Part]) -> list[_Piece]:
+    """All of the lost records that have not expired, or none. No number tells, since merges drop the expired ones.
+
+    But merges take whole archives. So one that has a record of an archive that was listed by then has all its others.
+    """
+    lost, published = search.lost, [file.version for file in search.lost]
+
+    def is_heir(part: Part) -> bool:
+        origin = origin_of(part.path)
+        if origin is None or origin.start > search.start or origin.position < max(published):
+            return False
+        # After a loss, an archive may have been written again in several pieces.
+        return not any(min(published) < before <= origin.position for _, before in search.given_up)
+
+    if all(file.start >= search.start for file in lost) or any(is_scattered(file, ARCHIVE_PERIOD) for file in lost):
+        return []
+    pieces, is_shown = _find(store, search, [*filter(is_heir, parts)], search.start), np.zeros(len(lost), np.bool_)
+    for part, rows in pieces:
+        owners = _may_be_of(lost, part)[:, rows]
+        is_shown |= (owners & (owners.sum(axis=0) == 1)).any(axis=1)
+        is_shown |= np.isin([(file.first, file.last) for file in lost], _positions(part)[rows]).any(axis=1)
+    return pieces if is_shown.all() else []
+
+
+def _may_be_of(files: Sequence[FileRef], part: Part) -> Mask:
+    """For each file, the part's records that lie within its minutes and positions."""
+    position, minute, within = _positions(part), _minutes(part), np.zeros((len(files), part.group.rows), np.bool_)
+    for row, file in zip(within, files, strict=True):
+        if meet(part.group, file):
+            row[:] = (file.first <= position) & (position <= file.last) & (file.start <= minute) & (minute < file.end)
+    return within
+
+
+def _merged_at(part: Part) -> int:
+    return origin.position if (origin := origin_of(part.path)) else 0
+
+
+def _rows_in(pieces: Sequence[_Piece]) -> int:
+    return sum(len(rows) for _, rows in pieces)
+
+
+def _minutes(part: Part) -> Integers:
+    return np.asarray(Reading(part).stored("time").to_numpy() // MINUTE_MS)
 
 
 def _parts(sources: Sequence[Source]) -> Iterator[Part]:
@@ -89,4 +162,5 @@ def _batches(pieces: Sequence[_Piece]) -> Iterator[list[_Piece]]:
             batch, size = [], 0
         batch.append(piece)
         size += piece[0].group.size
-    yield batch
+    if batch:
+        yield batch

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
@@ -16,6 +17,7 @@ from kestrel.archive.block import COMBINE, Kind, read_pages, spaces_in, write_bl
 from kestrel.archive.layout import BAND_ROWS, write_archive
 from kestrel.archive.merge import merge_pages
 from kestrel.archive.minutes import Minutes
+from kestrel.archive.parquet import Origin
 from kestrel.archive.records import Packer
 from kestrel.archive.scan import Reading, Selection
 from kestrel.archive.series import Series, group_rows, in_space, sort_order
@@ -95,6 +97,8 @@ class Job(Struct, frozen=True):
     """Nothing outside these minutes will be read again."""
     salt: bytes = b""
     """Of the archives' keys."""
+    position: Annotated[int, levels.NEW] = 0
+    """Where the log stood when it listed these archives. 0 below level 6."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -205,7 +209,8 @@ def _merge_alike(timeline: Timeline, archives: list[FileRef]) -> Job | None:
 def _with_indexes(timeline: Timeline, archives: list[FileRef]) -> Job:
     indexes = [timeline.files[index.index_name(file.name)] for file in archives]
     start = timeline.settings.dedup_start(timeline.floor)
-    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt)
+    position = timeline.position if timeline.level >= 6 else 0
+    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, position)
 
 
 def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:
@@ -327,13 +332,20 @@ def _merge_archives(store: FileStore, job: Job, partition: int, level: int) -> t
     rows, size = sum(part.group.rows for part in parts), sum(part.group.size for part in parts)
     quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
     large = rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
+    origin = Origin(job.position, job.start, archives[0].share) if job.position else None
     if large and not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives):
-        return splice(store, partition, archives, level)
-    return rewrite_records(store, partition, map(retained.open, parts), rows, job.salt, level)
+        return splice(store, partition, archives, level, origin)
+    return rewrite_records(store, partition, map(retained.open, parts), rows, job.salt, level, origin)
 
 
 def rewrite_records(
-    store: FileStore, partition: int, readings: Iterable[Reading], rows: int, salt: bytes, level: int
+    store: FileStore,
+    partition: int,
+    readings: Iterable[Reading],
+    rows: int,
+    salt: bytes,
+    level: int,
+    origin: Origin | None = None,
 ) -> tuple[FileRef, ...]:
     """An archive and its index for each period. The records, of which there are about `rows`, must fit in memory."""
     packer, verdicts, versions = Packer(rows, salt), [], set()
@@ -347,5 +359,8 @@ def rewrite_records(
     definition = versions.pop() if len(versions) == 1 else 0
     order = sort_order(records.position)
     periods = (order.take(some) for _, some in group_rows(records.minute.take(order) // ARCHIVE_PERIOD))
-    written = (write_archive(store, partition, records, each, definition, index.RICH_BITS, level) for each in periods)
+    written = (
+        write_archive(store, partition, records, each, definition, index.RICH_BITS, level, origin=origin)
+        for each in periods
+    )
     return tuple(file for pair in written for file in pair)

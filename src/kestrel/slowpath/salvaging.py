@@ -5,10 +5,11 @@ The merged archives are then in `salvage/` or the bucket, so the leader has the 
 
 import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.archive.index import index_name
@@ -17,7 +18,7 @@ from kestrel.errors import KestrelError
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.partition import Partition
-from kestrel.slowpath.carving import Search, carve, meet
+from kestrel.slowpath.carving import Carved, Search, carve, meet
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.storage.bucket import Bucket, BucketTrouble
@@ -37,7 +38,7 @@ _TIMEOUT_S, _SLOWEST_BYTES_PER_S = 60.0, MIB // 4
 @levels.new
 @topic(0x5B8E27D4)
 class Carve(Struct, frozen=True):
-    """Answered with the new files and their holders, or with none."""
+    """The answer's files have their copies already."""
 
     search: Search
     replicas: tuple[str, ...]
@@ -47,9 +48,10 @@ def install(node: Host) -> None:
     node.network.handle(Carve, partial(_carve, node))
 
 
-async def _carve(node: Host, request: Carve) -> tuple[FileRef, ...]:
-    files = await node.workers.run("compact", carve, request.search)
-    return tuple(await node.files.spread_or_delete(list(files), request.replicas, Urgency.REPAIR))
+async def _carve(node: Host, request: Carve) -> Carved:
+    carved = await node.workers.run("compact", carve, request.search)
+    files = await node.files.spread_or_delete(list(carved.files), request.replicas, Urgency.REPAIR)
+    return replace(carved, files=tuple(files))
 
 
 class Salvager:
@@ -58,6 +60,7 @@ class Salvager:
     def __init__(self) -> None:
         self._sought: list[FileRef] = []
         self._pause_s = self._due_at = 0.0
+        self._in_vain: set[object] = set()
 
     async def work(self, node: Host, partition: Partition) -> bool:
         """A duty."""
@@ -72,9 +75,15 @@ class Salvager:
         self._sought = lost
         try:
             strays = await _strays(node, partition) if lost else []
-            return any([await _replace(node, partition, group, strays) for group in _tangled(lost)])
+            return any([await self._replace(node, partition, group, strays) for group in _tangled(lost)])
         finally:
             self._due_at = node.now().monotonic + self._pause_s
+
+    async def _replace(self, node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
+        if (search := _search_for(partition.timeline, lost, strays)) is None:
+            return False
+        async with Unpublished(node) as unpublished:
+            return await _Replacement(node, partition, search, unpublished).run(self._in_vain)
 
 
 async def _strays(node: Host, partition: Partition) -> list[FileRef]:
@@ -103,35 +112,59 @@ def _search_for(timeline: Timeline, lost: list[FileRef], strays: list[FileRef]) 
     def is_near(other: FileRef) -> bool:
         return other.kind == "archive" and overlap(other.share, share) and any(meet(other, file) for file in lost)
 
-    share, names = lost[0].share, {file.name for file in lost}
+    share, names, rivals = lost[0].share, {file.name for file in lost}, set()
     absent = [each for each in timeline.absent.values() if each.accepted or not each.found]
     for each in absent:
         may_pass = each.accepted or (each.file.name in timeline.files and (each.file.share or not share))
         if may_pass and is_near(each.file) and each.file.name not in names:
-            return None
+            rivals.add(each.file.share)
+    if share in rivals:
+        return None
     names.update(each.file.name for each in absent)
     listed = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
     others = [each for each in listed if is_near(each) and each.name not in names]
-    return Search(lost, others, list(timeline.lost), strays, timeline.settings.salt)
+    start = timeline.settings.dedup_start(timeline.floor)
+    return Search(lost, others, list(timeline.lost), strays, timeline.settings.salt, start, bool(rivals))
 
 
-async def _replace(node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
-    """Their absences then end as if copies had been put back."""
-    route = partition.replica.route
-    if (search := _search_for(partition.timeline, lost, strays)) is None:
+class _Replacement:
+    """One attempt at a group of lost archives. Their absences then end as if copies had been put back."""
+
+    def __init__(self, node: Host, partition: Partition, search: Search, unpublished: Unpublished) -> None:
+        self._node, self._partition, self._search, self._unpublished = node, partition, search, unpublished
+
+    async def run(self, in_vain: set[object]) -> bool:
+        """If no one node has all the records, each adds its own. That is not repeated while their finds stay so."""
+        holders, finds = [name for file in self._search.lost for name in file.holders], {}
+        for name in dict.fromkeys(holders + [name for each in self._node.view.routes.values() for name in each.nodes]):
+            try:
+                carved = await self._ask(name, self._search)
+            except KestrelError as error:
+                logger.warning("partition %d: %s could not search its salvage: %s", self._partition.number, name, error)
+                continue
+            if carved.files:
+                return await self._publish(carved.files)
+            if 0 < carved.rows < self._search.owed:
+                finds[name] = carved.rows
+        key = frozenset(file.name for file in self._search.lost), frozenset(finds.items())
+        if sum(finds.values()) < self._search.owed or key in in_vain:
+            return False
+        search, added = replace(self._search, in_part=True), list[FileRef]()
+        for name in finds:
+            added += (await self._ask(name, search)).files
+            search = replace(search, found=[file for file in added if file.kind == "archive"])
+            if not search.owed:
+                return await self._publish(added)
+        in_vain.add(key)
         return False
-    request = Carve(search, route.nodes)
-    holders = [name for file in lost for name in file.holders]
-    timeout_s = _TIMEOUT_S + sum(file.size for file in lost) / _SLOWEST_BYTES_PER_S
-    for name in dict.fromkeys(holders + [name for each in node.view.routes.values() for name in each.nodes]):
-        try:
-            added = await node.network.call(name, request, tuple[FileRef, ...], timeout_s, bulk=True)
-        except KestrelError as error:
-            logger.warning("partition %d: %s could not search its salvage: %s", partition.number, name, error)
-            continue
-        if added:
-            async with Unpublished(node) as unpublished:
-                unpublished.add(added, route)
-                removed = tuple(each for file in lost for each in (file.name, index_name(file.name)))
-                return await partition.propose(Rewrite(removed, await unpublished.confirm(added)))
-    return False
+
+    async def _ask(self, name: str, search: Search) -> Carved:
+        route = self._partition.replica.route
+        timeout_s = _TIMEOUT_S + sum(file.size for file in search.lost) / _SLOWEST_BYTES_PER_S
+        carved = await self._node.network.call(name, Carve(search, route.nodes), Carved, timeout_s, bulk=True)
+        self._unpublished.add(carved.files, route)
+        return carved
+
+    async def _publish(self, added: Sequence[FileRef]) -> bool:
+        removed = tuple(each for file in self._search.lost for each in (file.name, index_name(file.name)))
+        return await self._partition.propose(Rewrite(removed, await self._unpublished.confirm(added)))

@@ -3,12 +3,14 @@
 import asyncio
 import copy
 import shutil
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pyarrow.parquet
 import pytest
 
 from kestrel.control import api
+from kestrel.slowpath import carving
+from kestrel.storage.salvage import salvage
 from tests.simulator.fleet import promises
 from tests.simulator.fleet.run import simulate
 from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
@@ -66,5 +68,52 @@ def test_the_listed_archives_are_written_again_from_the_merged_ones(days_ago):
         assert len(before) == 16 and after[:16] == before
         assert len({row["id_text"] for _, row in after}) == len(after)
         assert not (home().timeline.absent or home().timeline.incomplete)
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("is_whole", [True, False], ids=["all records", "one is missing"])
+def test_nodes_that_each_have_some_of_an_archives_records_write_it_together(is_whole):
+    async def story(world):
+        def home():
+            return world.processes[world.routes[0].leader].node.partitions[0]
+
+        await world.create(3, partitions=1)
+        traffic, names, halves = Traffic(world), sorted(world.hosts), {}
+        while not any(ref.level for ref in archives(home().timeline)):
+            await traffic.send(ADVERTISERS[0])
+            await world.processes[world.routes[0].leader].spawn(home().archive_all_written())
+            for ref in archives(home().timeline):
+                if not ref.level and ref.name not in halves:
+                    halves[ref.name] = [names[:2], names[2:]][len(halves) % 2] if halves or is_whole else []
+                    for name in halves[ref.name]:
+                        files = world.processes[name].node.files
+                        await world.processes[name].spawn(files.fetch([ref]))
+                        salvage(files.store, 0, 0, [ref.name])
+        await asyncio.sleep(1)
+        before = records(world, archives(home().timeline))
+        (merged,) = (ref for ref in archives(home().timeline) if ref.level)
+        gone = merged.name, *(halves.keys() - home().timeline.files.keys())
+        images = {name: copy.deepcopy(world.hosts[name].disk.images) for name in names}
+        await traffic.send(ADVERTISERS[0])
+        await asyncio.sleep(2)
+        for name in names:
+            world.processes[name].crash()
+            for each in gone:
+                (world.hosts[name].folder / "files" / each).unlink(missing_ok=True)
+            world.hosts[name].disk.images = images[name]
+            world.start(name)
+        del world.timelines[0]
+        await world.until(lambda status: "trust-disks 0 " in str(status.problems), "it is offered")
+        with patch.object(carving, "rewrite_records", wraps=carving.rewrite_records) as writing:
+            await world.on_any_node(lambda node: api._trust_disks(node, Mock(params={"partition": "0"})))
+            await asyncio.sleep(30)
+            written = writing.call_count
+            await asyncio.sleep(40)
+        assert 2 <= written == writing.call_count, "a vain attempt is not repeated for ever"
+        if is_whole:
+            await world.until_healthy()
+            assert records(world, archives(home().timeline)) == before
+        assert (merged.name in home().timeline.absent) == (merged.name in home().timeline.files) == (not is_whole)
 
     simulate(0, story)
