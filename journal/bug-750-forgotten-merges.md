@@ -20,10 +20,32 @@ so 1,000 given-up events replaced its 1,000 saved ones. Those positions are now 
 
 **Cost.** Nothing, unless a loss was accepted. Those minutes get 503 until their archives are written. It needs level 6.
 
-**What remains.** One node must find all records of a group of overlapping archives. It doesn't if they were merged on different trios, if a merge dropped expired records,
-if lost archives of overlapping shares interleave,
-or if some of the records lie in positions whose cursors an earlier loss has given up. The files then stay absent, and status names them as before.
-`tests/known_bugs/test_750_merge_dropped_expired_records.py` shows the second case.
-
-**Test.** Both cases of `tests/simulator/fleet/test_forgotten_merges.py` fail without the fix. They compare every column of every record.
+**Test.** The first test of `tests/simulator/fleet/test_forgotten_merges.py` fails without the fix. It compares every column of every record.
 `tests/slowpath/test_carving.py` covers the bucket, and records that are missing or listed elsewhere.
+
+## The second fix
+
+The first left four cases. Three had one cause: a merged file didn't say where it came from. Its footer now has an *origin*: the log's position at the merge, the first minute that it kept, and its share.
+
+| Case | Now |
+|---|---|
+| No one node has all the records | Each node writes those that the nodes before it lacked, and the leader publishes them together if the sum is right. |
+| The merge dropped expired records, so no number is right | Merges take whole archives. So a file that has one record of an archive that was listed at its origin has all the unexpired ones. The log's own floor must have reached the merge's. |
+| Lost archives of overlapping shares interleave | The origin names the share. |
+| An earlier loss gave up cursors among the records' positions | Those positions are left out only of files from before that loss. |
+
+**Rejected, on paper:** merges that keep expired records. That is simpler, but would keep users' addresses longer in every cluster, for the sake of a disaster.
+
+**What failed.** A record was skipped if an earlier file held it, even if it had not been taken from there. The test of the fourth case showed that.
+
+**Cost.** One more field in each merged archive's footer. A joint attempt that falls short writes its files in vain, so it is repeated only once the nodes' finds change.
+
+**Test.** The first case is in `test_forgotten_merges.py`, and the others in `test_carving.py`. None of the four was run on real processes.
+
+**What remains.** The files stay absent, and status names them as before, in these cases:
+
+- A merge dropped expired records, and the archive was scattered over several periods, or its group's records are on several nodes, or another loss came between, or no record is clearly its own.
+- An archive of the same share, minutes and positions has been given up.
+- The last three cases above, if the merge was made below level 6.
+
+`tests/known_bugs/test_750_scattered_archive_with_expired_records.py` shows the first.
