@@ -61,6 +61,8 @@ class Replication:
         self.node = node
         self.partitions: dict[int, Partition] = {}
         self.takeovers = 0
+        self.ended: asyncio.Queue[int] = asyncio.Queue()
+        """The stripes that have ended. Each comes again and again, until `stripes/ending.py` has deleted its log."""
         self._loop = asyncio.get_running_loop()
         self._woken: dict[Partition, bool] = {}
         """True if more has changed than the replica itself."""
@@ -163,21 +165,22 @@ class Replication:
         while True:
             await asyncio.sleep(RETIRE_AFTER_S / 6)
             now = self.node.now().monotonic
-            for number in list(self.partitions):
+            for number in {*self.partitions, *node.wal.partitions()}:
                 if layouts.has_ended(node.view.documents, number):
-                    self.partitions.pop(number).close()  # `stripes/ending.py` deletes it.
+                    self._stop(number)
+                    self.ended.put_nowait(number)
             held = {*self.partitions, *node.wal.partitions()} & node.view.routes.keys()
             unwanted = [number for number in held if not self._wanted(node.view.routes[number])]
             self._unwanted_since = {number: self._unwanted_since.get(number, now) for number in unwanted}
             for number, since in self._unwanted_since.items():
                 with contextlib.suppress(KestrelError):
                     if now - since > RETIRE_AFTER_S and not self._wanted(await node.view.read_route(number)):
-                        self._delete(number)
+                        self._stop(number)
+                        node.wal.drop(number)
 
-    def _delete(self, number: int) -> None:
+    def _stop(self, number: int) -> None:
         if partition := self.partitions.pop(number, None):
             partition.close()
-        self.node.wal.drop(number)
 
     def _receive(self, sender: str, bundle: Bundle) -> None:
         now = self.node.now()

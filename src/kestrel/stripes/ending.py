@@ -32,7 +32,6 @@ from kestrel.troubles import RETRY_S, Troubles
 logger = logging.getLogger(__name__)
 
 DUTY = "deleting ended logs"
-_LOOK_EVERY_S = 1.0
 _BATCH_BYTES = MIB // 2
 _SAVE_WITHIN_S = 60.0
 
@@ -114,11 +113,10 @@ async def run(node: Host, troubles: Troubles) -> None:
     endings: dict[int, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
-            endings = {number: task for number, task in endings.items() if not task.done()}
-            for number in sorted({*node.wal.partitions()} - {*node.replication.partitions, *endings}):
-                if layouts.has_ended(node.view.documents, number):
-                    endings[number] = tasks.create_task(_Ending(node, number, troubles).run())
+            number = await node.replication.ended.get()
+            endings = {log: task for log, task in endings.items() if not task.done()}
+            if number not in endings:
+                endings[number] = tasks.create_task(_Ending(node, number, troubles).run())
 
 
 class _Ending:
