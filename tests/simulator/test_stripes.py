@@ -482,8 +482,8 @@ def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():
     simulate(SEED, story)
 
 
-@pytest.mark.parametrize("resized", [False, True])
-def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized):
+@pytest.mark.parametrize(("resized", "deleted"), [(False, False), (True, False), (True, True)])
+def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized, deleted):
     async def story(world):
         scene = SpreadScene(world)
         await scene.spread(2)
@@ -495,10 +495,13 @@ def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized)
         await scene.send(*"cdef")
         if resized:  # That archives those four, in files that the home then forgets.
             await scene.spread(3)
+        if deleted:
+            await asyncio.sleep(6)
+        assert any(each.wal.log(first).last for each in world.processes.values()) != deleted
         await scene.trust_disks(scene.number, old)
         assert scene.timeline.spread.stripes[0].number != first
         await scene.send("a", "c", "g")
-        await scene.end_with(4 if resized else 7)
+        await scene.end_with(4 if deleted else 7)
 
     simulate(SEED, story)
 

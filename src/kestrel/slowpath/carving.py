@@ -91,7 +91,10 @@ def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int = 
         for after, before in search.given_up:
             if _merged_at(part) < before:  # A later merge took only records that had outlived that loss.
                 keep &= (position <= after) | (before <= position)
-        for other, rows in (*((each, slice(None)) for each in listed), *pieces):
+        for other in listed:
+            if meet(other.group, part.group) and keep.any():
+                keep &= ~np.isin(position, _positions(other))
+        for other, rows in pieces:
             if other.path != part.path and meet(other.group, part.group) and keep.any():
                 keep &= ~np.isin(position, _positions(other)[rows])
         if keep.any():
