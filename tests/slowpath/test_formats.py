@@ -80,7 +80,7 @@ def test_no_flipped_bit_in_a_column_changes_its_values(world: World) -> None:
     world.send(*(traffic.draw(OLD, OLD, OLD + 2) for _ in range(60)))
     world.settle()
     path = world.store.path(world.files("archive")[0].name)
-    (group, *_), (chunks, *_) = archive._contents(path)
+    (group, *_), (chunks, *_), _ = archive._contents(path)
     for field, (offset, size, codec) in zip(SCHEMA, chunks.tolist(), strict=True):
         intact = path.read_bytes()[offset : offset + size]
         right = pages.decode(intact, codec, field, group.rows)
