@@ -5,7 +5,7 @@ import pytest
 from kestrel.billing.filing import plan_filing
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs.orders import Order
-from kestrel.epochs.retention import is_falling_behind, is_paused
+from kestrel.epochs.retention import forgone_until, is_falling_behind, is_paused
 from kestrel.timeline import records
 from kestrel.timeline.files import FileRef
 from tests.timeline.test_timeline import NOW, Script, block
@@ -13,13 +13,15 @@ from tests.timeline.test_timeline import NOW, Script, block
 START = NOW - 1000
 
 
-def outlasting(books=True):
+def outlasting(books=True, state="staged"):
     """Its first minutes are older than retention."""
     script = Script()
     if books:
         script.write(records.Book("a1", 0, "rates", b"x"))
-    script.write(records.BeginEpoch(Epoch(2), START))
-    assert script.stage(files=(block("0/staged", 2, START),))
+    if state != "ordered":
+        script.write(records.BeginEpoch(Epoch(2), START))
+    if state == "staged":
+        assert script.stage(files=(block("0/staged", 2, START),))
     script.minute += 700
     for _ in range(2):
         script.next_minute()
@@ -61,6 +63,20 @@ def test_a_replay_keeps_no_minute_whose_late_events_it_has_not_counted(catches_u
     expire(script)
     assert timeline.replay.start == (START if catches_up else START + 10)
     assert timeline.replay.forgone_until == (0 if catches_up else START + 10)
+
+
+@pytest.mark.parametrize("counts", ["none", "served", "filed"])
+@pytest.mark.parametrize("state", ["ordered", "in its first round"])
+def test_an_activation_hears_of_minutes_that_expired_before_they_were_staged(state, counts):
+    timeline = (script := outlasting(state=state)).timeline
+    if counts != "none":
+        script.write()
+        assert script.cutover(timeline.position, timeline.exact_until, files=(block("0/served", 1, START),))
+    expire(script)
+    if counts == "filed":
+        assert script.write(records.Filed((), (), {}, START + 10, START + 10))
+    assert forgone_until(timeline, 2, START) == (0 if counts == "none" else START + 10)
+    assert forgone_until(timeline, 2, START + 10) == 0
 
 
 def test_a_pause_yields_to_the_round_that_keeps_the_oldest_minutes():

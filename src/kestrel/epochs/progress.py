@@ -19,6 +19,7 @@ from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.following import ENFORCING, ReplayFollower
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
+from kestrel.epochs.retention import forgone_until
 from kestrel.epochs.staging import DUTY
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Unavailable
@@ -215,8 +216,11 @@ async def _first_open(node: Host, request: AskOpen) -> int:
 
 
 async def _forgone(node: Host, request: AskForgone) -> int:
-    replay = (await confirmed(node, request.partition)).timeline.replay
-    return replay.forgone_until if replay and replay.epoch.number == request.epoch else 0
+    timeline, order = (await confirmed(node, request.partition)).timeline, orders.known(node.view, request.epoch)
+    if order is None or order.replay_from is None:
+        return forgone_until(timeline, request.epoch, END_OF_TIME)
+    start = order.past[request.partition].start if order.past else order.replay_from
+    return forgone_until(timeline, request.epoch, start)
 
 
 async def require_staged_minutes(node: Host, number: int) -> None:
@@ -229,7 +233,7 @@ async def require_staged_minutes(node: Host, number: int) -> None:
 
     if until := max(await asyncio.gather(*map(ask, range(node.view.settings.partitions)))):
         raise Conflict(
-            f"epoch {number} has lost what it had staged before {format_minute(until)}, since those minutes expired, "
+            f"epoch {number} has lost its minutes before {format_minute(until)}, since they expired, "
             "so invoices would not get its whole credit; cancel it, and order it again for the minutes that are left"
         )
 

@@ -25,6 +25,20 @@ def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
     return order.paused and not ((replay.rounds or order.activated) and is_falling_behind(timeline, replay))
 
 
+def forgone_until(timeline: Timeline, number: int, ordered_from: int) -> int:
+    """Where a replay now begins, if it has lost minutes whose counts still matter. Otherwise 0."""
+    if (replay := timeline.replay) and replay.epoch.number == number:
+        if replay.forgone_until:
+            return replay.forgone_until
+        start = replay.start
+    else:
+        start = timeline.floor if number > timeline.last_replay else 0
+    if not timeline.counts_outlast or start <= ordered_from:
+        return 0
+    may_be_filed = bool(timeline.books) and ordered_from < timeline.kept
+    return start if may_be_filed or timeline.counted_ranges(ordered_from, start) else 0
+
+
 def first_awaited(view: ClusterView, partition: Partition) -> int:
     """The first minute that must not expire for now."""
     timeline = partition.timeline
