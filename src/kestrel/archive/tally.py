@@ -17,7 +17,7 @@ from kestrel.archive.series import ALL_KEYS, SEPARATOR, Integers, Series, Sum, d
 from kestrel.archive.sharing import BLOCK_PERIOD, file_edges
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import COUNT_NAMES, Counter, has_measures
-from kestrel.counting.epoch import Schedule
+from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.lists import without_lists
 from kestrel.counting.quiet import QuietTallies
 from kestrel.counting.schedule import layer_ranges
@@ -26,6 +26,7 @@ from kestrel.counting.sums import Sums
 from kestrel.counting.tallies import Tallies
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import definition_of
+from kestrel.errors import Invalid
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -65,7 +66,14 @@ class Counted(NamedTuple):
 def caps_clicks(schedule: Schedule) -> bool:
     pieces = (piece for _, epoch in schedule for _, piece in epoch.pieces())
     kinds = {(piece.definition, piece.rules.max_clicks_per_user): piece for piece in pieces}
-    return any(definition_of(without_lists(piece)).click_cap is not None for piece in kinds.values())
+    return any(map(_may_cap, kinds.values()))
+
+
+def _may_cap(piece: Epoch) -> bool:
+    try:
+        return definition_of(without_lists(piece)).click_cap is not None
+    except Invalid:  # The code of expired minutes may be uninstalled. Counting a record under it would still raise.
+        return bool(piece.plugin) or piece.rules.max_clicks_per_user is not None
 
 
 def count_parts(

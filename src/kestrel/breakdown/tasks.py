@@ -13,6 +13,7 @@ from kestrel.breakdown.messages import Found, Task
 from kestrel.breakdown.scan import scan
 from kestrel.client.tasks import task_group
 from kestrel.counting.definition import supports_all
+from kestrel.counting.schedule import applying_from
 from kestrel.errors import Unavailable
 from kestrel.files.nearness import in_bucket, nearest
 from kestrel.serving import source
@@ -35,7 +36,7 @@ async def alive(_: AskAlive) -> bool:
 
 
 async def run_task(node: Host, task: Task) -> Found:
-    if not supports_all(epoch for _, epoch in task.schedule):
+    if not supports_all(applying_from(task.schedule, task.question.start)):
         raise Unavailable(f"{node.name} lacks a counting definition or custom rule of this range's epochs; install it")
     async with node.workers.turn("breakdown", task.client):
         return await node.workers.read("breakdown", scan, task)

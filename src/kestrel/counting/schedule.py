@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from operator import attrgetter, itemgetter
 
+from msgspec.structs import replace
+
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.settings import END_OF_TIME
 
@@ -39,6 +41,12 @@ def piece_ranges(schedule: Schedule, start: int, end: int) -> Iterator[tuple[int
     """`epoch_ranges`, each with the epoch whose own rules, definition, sums and views apply there."""
     for low, high, epoch in epoch_ranges(schedule, start, end):
         yield from epoch_ranges(epoch.pieces(), low, high) if epoch.earlier else [(low, high, epoch)]
+
+
+def applying_from(schedule: Schedule, start: int) -> Iterator[Epoch]:
+    """The pieces that apply from that minute on, each without those before it."""
+    pieces = (piece for _, _, piece in piece_ranges(schedule, start, END_OF_TIME))
+    return (replace(piece, earlier=()) if piece.earlier else piece for piece in pieces)
 
 
 def partly_summed(schedule: Schedule, edges: Sequence[int]) -> dict[int, set[str]]:

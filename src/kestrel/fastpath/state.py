@@ -591,7 +591,7 @@ class State:
     def _review_epochs(self) -> None:
         timeline, self.shortage, self.is_opening = self.timeline, "", False
         self.dropped_lists = list(timeline.dropped_lists())
-        self.able = self._supports(epoch for _, epoch in timeline.schedule)
+        self.able = self._supports(timeline.judging_epochs())
         self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
         if timeline.pending and timeline.pending.screened and timeline.pending.epoch.needs_screening():

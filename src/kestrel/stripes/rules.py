@@ -66,7 +66,7 @@ def extract(timeline: Timeline, replay: Replay | None) -> bytes:
         schedule = between(schedule, start)
     replay = replay if replay and replay.epoch.needs_screening() else None
     rules = Timeline(timeline.settings, exact_until=start, archived=UNPLACED - 1, exempt=timeline.exempt)
-    rules.level = timeline.level
+    rules.level, rules.floor = timeline.level, timeline.final_until
     return checkpoint.encode(replace(rules, schedule=list(schedule), pending=timeline.pending, replay=replay))
 
 
@@ -85,7 +85,7 @@ class Rules:
     def require_code(self) -> None:
         """Raises if this node lacks code that the events must pass, or can't open it."""
         timeline, pending = self._timeline, self._timeline.pending
-        epochs = [epoch for _, epoch in timeline.schedule]
+        epochs = list(timeline.judging_epochs())
         if pending and pending.screened and pending.epoch.needs_screening():
             epochs.append(pending.epoch)
         if not supports_all(epochs):

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Epoch, Schedule, StoredList
+from kestrel.counting.epoch import LISTS, Epoch, Schedule, StoredList
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import Absence
@@ -31,6 +31,23 @@ def absence_of(file: FileRef, schedule: Schedule, floor: int) -> Absence:
         for minute in (start, end)
     ]
     return Absence(file, min(minutes, default=0), max(minutes, default=0))
+
+
+def forgetting(schedule: Schedule, floor: int) -> list[tuple[int, Epoch]]:
+    """Without the values of the short lists that apply only to minutes before the floor."""
+
+    def forget(epoch: Epoch, end: int) -> Epoch:
+        earlier = tuple((until, forget(piece, min(until, end))) for until, piece in epoch.earlier)
+        rules = epoch.rules
+        if end <= floor and any(getattr(rules, rule) for rule in LISTS):
+            # Invoices compare epochs. A value that no other has tells them that this one may have blocked anything.
+            unknown = {"block_publishers": (f"the expired lists of epoch {epoch.number}",)}
+            rules = replace(rules, **(dict.fromkeys(LISTS, ()) | unknown))
+        is_same = rules == epoch.rules and earlier == epoch.earlier
+        return epoch if is_same else replace(epoch, rules=rules, earlier=earlier)
+
+    ends = [*(first for first, _ in schedule[1:]), END_OF_TIME]
+    return [(first, forget(epoch, end)) for (first, epoch), end in zip(schedule, ends, strict=True)]
 
 
 def without(schedule: Schedule, names: Collection[str]) -> Schedule:

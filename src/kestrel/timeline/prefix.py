@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
-from kestrel.counting.schedule import between
+from kestrel.counting.schedule import applying_from, between
 from kestrel.counting.shares import Share
 from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
@@ -296,6 +296,10 @@ class Prefix(Struct):
     def holds(self, names: Iterable[str]) -> bool:
         """Whether these are among the files, and none is known to be unreadable."""
         return all(name in self.files and (name not in self.absent or self.absent[name].found) for name in names)
+
+    def judging_epochs(self) -> Iterator[Epoch]:
+        """Those whose code a raw record can still meet. Earlier ones only label counts."""
+        return applying_from(self.schedule, self.settings.dedup_start(self.final_until))
 
     def needed_lists(self) -> set[str]:
         """The files that some minute is counted under, or is about to be."""

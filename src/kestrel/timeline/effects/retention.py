@@ -11,6 +11,7 @@ from kestrel.timeline.absences import inside
 from kestrel.timeline.effects.common import drop_files
 from kestrel.timeline.effects.exemptions import share_exemptions
 from kestrel.timeline.effects.replays import forgo_before
+from kestrel.timeline.lists import forgetting
 from kestrel.timeline.prefix import Prefix
 
 
@@ -84,6 +85,8 @@ def _drop_expired(timeline: Prefix) -> None:
     }
     while len(timeline.schedule) > 1 and timeline.schedule[1][0] <= timeline.kept:
         timeline.schedule[:2] = [(0, timeline.schedule[1][1])]
+    if timeline.own_counts_floor is not None:
+        timeline.schedule = forgetting(timeline.schedule, timeline.final_until)
     _forget_epochs(timeline)
 
 
