@@ -33,6 +33,6 @@ These ran on `0bda8502`, at a load average near 115, so a missed time says littl
 | The feed and spend differed from the counts after an upgrade. | The checker had raced a replay. They agreed whenever the counts stood still. |
 | Spread partitions gave stale answers or 503 for up to 25 s, at a load over 100. | It resembles bug 461, and came before that was narrowed. |
 | Nothing was saved for 6.7 s when a leader was cut off just after a return to one log. | Seen once |
-| With one holder frozen, `accept-loss` timed out after 90 s, and blamed the leader. | Not followed |
+| With one holder frozen, `accept-loss` timed out after 90 s, and blamed the leader. | Fixed: [bug 822](bug-822-accept-loss-and-a-frozen-holder.md) |
 | A five-day-old archive had not left the stores for history nodes after 400 s. | The script left its stores the `history` role too, so they could be chosen. Without that role, the file was on three history nodes after 181 s, and off the stores after 245 s. |
 | Under constant resizes and faults, a replay showed no progress for 230 s. | Starvation, by all signs. The same run took 215 s for a replay at a load average of 130, where workers at idle priority ran for 0.5 s and waited 23 s for a core, and each new leader began the comparison again. With resizes alone, 18 simulated replays took 2 to 21 s. |
