@@ -20,6 +20,7 @@ from kestrel.counting.identities import OwnIds
 from kestrel.counting.schedule import between
 from kestrel.counting.subtotal import Subtotal, Unordered
 from kestrel.epochs.host import Host
+from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.state import Recount
 from kestrel.log.entry import Entry
 from kestrel.partition.partition import RECOUNTING, Partition
@@ -78,13 +79,15 @@ async def _recount(node: Host, partition: Partition, number: int) -> None:
         if (low := max(low, state.recount_start())) < high and timeline.own_archives(low, high):
             job = settings, timeline.own_archives(*settings.dedup_reach(low, high)), schedule, low, high, archived
             await _add(counter, await node.workers.run("recount", subtotal_archive, *job))
-    turns = itertools.count()
+    turns, breaks = itertools.count(), Breaks(lambda: node.now().monotonic)
     while recounting.backlog:
         entry, flags = recounting.backlog.popleft()
         columns = Columns.from_rows(entry.payload, entry.position)
         recounting.add(columns, flags, timeline.closed_at(entry), state.recount_schedule())
         if next(turns) % ENTRIES_AT_ONCE == 0:
             await asyncio.sleep(0)
+        if recounting.backlog:
+            await breaks.take_if_due()
     recounting.backlog = None
     for _ in itertools.chain(state.add_stripes(recounting), counter.settle()):
         await asyncio.sleep(BREAK_S)

@@ -9,8 +9,9 @@ from functools import partial
 from kestrel.archive.refold import restore_fold
 from kestrel.counting.fold import Fold
 from kestrel.counting.schedule import between
+from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.runs import read_runs, read_runs_now
-from kestrel.fastpath.state import State
+from kestrel.fastpath.state import State, calls_plugins
 from kestrel.log.entry import Log
 from kestrel.storage.store import FileStore
 
@@ -75,7 +76,12 @@ class Rebuild:
         return not self.abandoned
 
     async def catch_up(
-        self, fold: Fold, log: Log, rest: Callable[[int], Awaitable[None]], is_awaited: Callable[[], bool]
+        self,
+        fold: Fold,
+        log: Log,
+        rest: Callable[[int], Awaitable[None]],
+        is_awaited: Callable[[], bool],
+        breaks: Breaks | None = None,
     ) -> None:
         """Folds the entries that the state has applied since the archive's end, and then attaches the fold.
 
@@ -99,6 +105,8 @@ class Rebuild:
                     state.count(fold, *group)
                     events += sum(entry.count for entry in group)
                 position = group[-1].last
+                if breaks and position < state.position and calls_plugins(state.timeline):
+                    await breaks.take_if_due()
             if position < state.position:
                 await rest(events if slices == 1 else 0)
             # A busy loop gives it few turns. With a fixed slice and a rest in each, it would never reach the log's end.

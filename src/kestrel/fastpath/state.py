@@ -24,6 +24,7 @@ from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Ids, Lookup
 from kestrel.counting.opening import StillOpening
 from kestrel.counting.schedule import between
+from kestrel.counting.screening import CALL_EVENTS
 from kestrel.counting.tallies import Tallies
 from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
@@ -128,6 +129,12 @@ def _positions(entries: Sequence[Entry]) -> tuple[int, int]:
 
 def _columns(entries: Sequence[Entry]) -> Columns:
     return Columns.from_rows([entry.payload for entry in entries], entries[0].position)
+
+
+def calls_plugins(timeline: Timeline) -> bool:
+    """Whether counting its open windows may call custom rules, or a plugin's definition."""
+    pending = [(0, timeline.pending.epoch)] if timeline.pending else []
+    return any(epoch.needs_screening() for _, epoch in (*between(timeline.schedule, timeline.exact_until), *pending))
 
 
 class State:
@@ -304,13 +311,18 @@ class State:
         """Splits the next entries into groups for `apply` or `count`. Use each group before asking for the next.
 
         Folding has a fixed cost for each call, so neighbouring entries of events go together unless a window closes
-        between them. Any other entry is a group by itself.
+        between them. Any other entry is a group by itself. Plugins may be slow, so they get small groups.
         """
         group: list[Entry] = []
         size, closed_at = 0, self.timeline.closed_at
+
+        def may_join(entry: Entry, first: Entry) -> bool:
+            are_many = entry.last - first.position >= CALL_EVENTS
+            return closed_at(entry) == closed_at(first) and not (are_many and calls_plugins(self.timeline))
+
         for entry in entries:
             own = unpacked_size(entry.payload) if entry.events else 0
-            if group and not (entry.events and size + own <= GROUP_BYTES and closed_at(entry) == closed_at(group[0])):
+            if group and not (entry.events and size + own <= GROUP_BYTES and may_join(entry, group[0])):
                 yield group
                 group, size = [], 0
             if entry.events:

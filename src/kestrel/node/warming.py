@@ -14,6 +14,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
+from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.rebuild import Rebuild, short_turns
 from kestrel.fastpath.runs import fetch_runs, keep_up
 from kestrel.fastpath.stripe import StripeState
@@ -73,7 +74,8 @@ async def warm_up(node: Node, partition: Partition) -> None:
             pacing.cancel()
     partition.trouble.clear("warming")
     try:
-        await rebuild.catch_up(fold, partition.log, partial(_pace, partition), lambda: partition.fold_is_awaited)
+        rest, breaks = partial(_pace, partition), Breaks(lambda: node.now().monotonic)
+        await rebuild.catch_up(fold, partition.log, rest, lambda: partition.fold_is_awaited, breaks)
     except DamagedRun:
         return
     except (Unreadable, DefinitionFailed) as error:

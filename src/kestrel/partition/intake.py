@@ -1,6 +1,7 @@
 """A leader's queue of events, from a gateway's part to its result."""
 
 import asyncio
+import sys
 from collections import deque
 from collections.abc import Callable
 from itertools import accumulate
@@ -11,8 +12,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel import metrics
-from kestrel.counting.columns import Columns
+from kestrel.counting.columns import Columns, pack_selected
 from kestrel.counting.routing import are_in_share
+from kestrel.counting.screening import CALL_EVENTS
 from kestrel.counting.shares import Share
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
@@ -47,6 +49,8 @@ class _Written(NamedTuple):
     entry: Entry
     at: float
     parts: _Group
+    earlier: dict[int, NDArray[np.bool_]] | None = None
+    """If its part was cut into several entries: the others' positions, and which of their events are pending."""
 
 
 class Intake:
@@ -99,7 +103,8 @@ class Intake:
         clocks, self._credits.is_backlogged = leader.clocks(now), load.is_backlogged
         time, senders = clocks.time, leader.replica.watch.listener
         group: _Group = []
-        size = 0
+        size = events = 0
+        most_events = sys.maxsize if screened is None else CALL_EVENTS  # An entry is folded without a break.
         screened = screened or [[]] * len(self.queued)
         queued, self.queued = self.queued[: len(screened)], self.queued[len(screened) :]
         exempted: Exemptions = []
@@ -119,23 +124,35 @@ class Intake:
                 self.bytes -= part.size
                 self.answer(submission, admitted.result(None, 0, time))
                 continue
-            if group and (exemptions or size + part.size > ENTRY_BYTES):
+            if group and (exemptions or size + part.size > ENTRY_BYTES or events + admitted.written > most_events):
                 self._append(leader, now, time, group)
-                group, size = [], 0
-            if exemptions := _among_written(exemptions, admitted):
-                leader.append(now, time, encode_record(Exempt(tuple(exemptions))))
-                exempted += exemptions
+                group, size, events = [], 0, 0
+            exempted += (exemptions := _among_written(exemptions, admitted))
+            if admitted.written > most_events:
+                *first, last = _append_in_pieces(leader, now, time, admitted, exemptions)
+                earlier = {each.position: np.zeros(each.count, np.bool_) for each in first}
+                self._written.append(_Written(last, now.monotonic, [(admitted, submission)], earlier))
+                continue
+            _exempt(leader, now, time, exemptions)
             group.append((admitted, submission))
-            size += part.size
+            size, events = size + part.size, events + admitted.written
         if group:
             self._append(leader, now, time, group)
         return exempted
 
     def folded(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
         """`began` is when folding this entry did."""
-        if not self._written or self._written[0].entry.position != entry.position:
+        if not self._written:
             return
-        _, written_at, parts = self._written.popleft()
+        last, written_at, parts, earlier = self._written[0]
+        if earlier and pending is not None and entry.position in earlier:
+            earlier[entry.position] = pending
+        if last.position != entry.position:
+            return
+        self._written.popleft()
+        if earlier:
+            rest = np.zeros(entry.count, np.bool_) if pending is None else pending
+            pending = np.concatenate([*earlier.values(), rest])
         start = 0
         for admitted, submission in parts:
             part, session, arrived = submission
@@ -173,6 +190,27 @@ class Intake:
         rows = b"".join([admitted.rows for admitted, _ in group])
         entry = leader.append(now, time, rows, sum(admitted.written for admitted, _ in group), events=True)
         self._written.append(_Written(entry, now.monotonic, group))
+
+
+def shifted(exemptions: Exemptions, by: int) -> Exemptions:
+    return [(number, replace(each, first=each.first + by, last=each.last + by)) for number, each in exemptions]
+
+
+def _exempt(leader: Leader, now: Now, time: int, exemptions: Exemptions) -> None:
+    if exemptions:
+        leader.append(now, time, encode_record(Exempt(tuple(exemptions))))
+
+
+def _append_in_pieces(leader: Leader, now: Now, time: int, admitted: Admitted, exemptions: Exemptions) -> list[Entry]:
+    """Each piece follows its own exemptions, since a takeover may drop the later pieces."""
+    events, entries = Columns.from_rows(admitted.rows), []
+    pieces = np.arange(len(events)) // CALL_EVENTS
+    for piece, start in enumerate(range(0, len(events), CALL_EVENTS)):
+        own = [(number, each) for number, each in exemptions if each.first // CALL_EVENTS == piece]
+        _exempt(leader, now, time, shifted(own, -start))
+        rows, count = pack_selected(events, pieces == piece), min(CALL_EVENTS, len(events) - start)
+        entries.append(leader.append(now, time, rows, count, events=True))
+    return entries
 
 
 def _among_written(exemptions: Exemptions, admitted: Admitted) -> Exemptions:

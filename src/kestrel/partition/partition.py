@@ -474,6 +474,8 @@ class Partition:
                     self._reading = self.node.spawn(self._read(lookup))
                     break
                 self._apply_entry(*group)
+                if self.node.now().monotonic > deadline:
+                    break
         return False
 
     async def _read(self, lookup: Lookup) -> None:

@@ -16,7 +16,7 @@ Hopeless = tuple[tuple[str, str], ...]
 """Custom rules that fail whatever the event, each with the node on which it does."""
 
 STRETCH_BYTES = 64 * MIB
-"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
+"""Only plugins are counted with breaks. On a busy loop each takes a whole turn, and rounds would fall behind."""
 
 
 @levels.since_5

@@ -42,7 +42,7 @@ class Reporter:
     """One for each node."""
 
     def __init__(self, node: Host) -> None:
-        self._node = node
+        self._node, self._counting = node, asyncio.Lock()
         self._rules: WeakKeyDictionary[Partition, Rules] = WeakKeyDictionary()
         self._latest: WeakKeyDictionary[Partition, tuple[AskStretch, asyncio.Task[Report | Unavailable]]] = (
             WeakKeyDictionary()
@@ -100,7 +100,7 @@ class Reporter:
         if rules is None or rules.version != request.rules_version:
             if not request.rules:
                 raise Unavailable("its new leader has yet to be told the rules")
-            rules = Rules(self._node, request.rules_version, request.rules, rules)
+            rules = Rules(self._node, request.rules_version, request.rules, rules, self._counting)
             try:
                 rules.require_code()
             except (Invalid, Unavailable) as error:

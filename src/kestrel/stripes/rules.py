@@ -8,6 +8,7 @@ import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from kestrel.archive import packing
@@ -18,9 +19,12 @@ from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.schedule import between
-from kestrel.counting.screening import Hopeless
-from kestrel.counting.text import Mask
+from kestrel.counting.screening import CALL_EVENTS, Hopeless
+from kestrel.counting.text import INT32, Mask
 from kestrel.errors import Invalid, KestrelError, Unavailable
+from kestrel.fastpath.breaks import Breaks
+from kestrel.fastpath.state import calls_plugins
+from kestrel.partition.intake import shifted
 from kestrel.partition.screen import Exemptions, Screen, run_job
 from kestrel.partition.submit import Part
 from kestrel.slowpath.untried import at_fault
@@ -73,8 +77,11 @@ def extract(timeline: Timeline, replay: Replay | None) -> bytes:
 class Rules:
     """One version, as a stripe's leader holds it."""
 
-    def __init__(self, node: Host, version: RulesVersion, extracted: bytes, earlier: "Rules | None") -> None:
-        self.version = version
+    def __init__(
+        self, node: Host, version: RulesVersion, extracted: bytes, earlier: "Rules | None", counting: asyncio.Lock
+    ) -> None:
+        """The node's stripes take turns by `counting`, or their plugins' calls would add up between two heartbeats."""
+        self.version, self._counting = version, counting
         self._node, self._timeline = node, checkpoint.decode(extracted, Timeline)
         self._screen: Screen = earlier._screen if earlier else Screen()
         self._screen.expect(version[1])
@@ -99,13 +106,18 @@ class Rules:
         events = list(_decoded(batches))
         has_code = self._has_pending_code()
         exempt = await self._try_custom_rules(batches, events, has_code, may_suspend)
+        slices = [(columns, batch.counted) for batch, columns in zip(batches, events, strict=True)]
+        breaks = Breaks(lambda: self._node.now().monotonic)
+        if has_plugins := calls_plugins(self._timeline):
+            slices = list(_slices(batches))
         while True:
             try:
-                counts = self._count(batches, events, exempt)
+                async with self._counting if has_plugins else contextlib.nullcontext():
+                    counts = await self._count(slices, exempt, breaks if has_plugins else None)
                 return counts if has_code else counts._replace(pending=None)
             except DefinitionFailed as error:
                 found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
-                if not (more := [each for each in _shifted(found, -UNPLACED) if each not in exempt]):
+                if not (more := [each for each in shifted(found, -UNPLACED) if each not in exempt]):
                     raise
                 exempt += more
 
@@ -156,24 +168,26 @@ class Rules:
             raise RulesFailHere(hopeless)
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
-    def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:
-        placed = [(number, each) for number, each in _shifted(exempt, UNPLACED) if not each.raised]
+    async def _count(self, slices: Sequence[tuple[Columns, Mask]], exempt: Exemptions, breaks: Breaks | None) -> Counts:
+        placed = [(number, each) for number, each in shifted(exempt, UNPLACED) if not each.raised]
 
         def exempting(epoch: Epoch) -> Epoch:
             own = [each for number, each in placed if number == epoch.number]
             return replace(epoch, exempt=(*epoch.exempt, *own)) if own else epoch
 
-        def under(schedule: Schedule) -> bytes:
+        async def under(schedule: Schedule) -> bytes:
             counter, schedule = Counter(), [(first, exempting(epoch)) for first, epoch in schedule]
-            for batch, columns in zip(batches, events, strict=True):
-                counter.add(columns, schedule, batch.counted)
+            for columns, counted in slices:
+                counter.add(columns, schedule, counted)
+                if breaks:
+                    await breaks.take_if_due()
             return packing.export(counter)
 
         pending = self._pending_if_ready()
-        current = under(between(self._timeline.schedule, self._timeline.closed_until))
+        current = await under(between(self._timeline.schedule, self._timeline.closed_until))
         if not (self._timeline.pending and self._timeline.pending.screened):
             return Counts(current, b"", exempt)
-        return Counts(current, under([(0, pending)]) if pending else None, exempt)
+        return Counts(current, await under([(0, pending)]) if pending else None, exempt)
 
 
 def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:
@@ -183,5 +197,14 @@ def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:
         position += len(batch.counted)
 
 
-def _shifted(exemptions: Exemptions, by: int) -> Exemptions:
-    return [(number, replace(each, first=each.first + by, last=each.last + by)) for number, each in exemptions]
+def _slices(batches: Sequence[Batch]) -> Iterator[tuple[Columns, Mask]]:
+    """Small batches are joined and large ones cut, since a plugin may take time both for a call and for an event."""
+    position, first, count = UNPLACED, 0, 0
+    for end, batch in enumerate(batches, 1):
+        count += len(batch.counted)
+        if count >= CALL_EVENTS or end == len(batches):
+            columns = Columns.from_rows([each.rows for each in batches[first:end]], position)
+            counted = np.concatenate([each.counted for each in batches[first:end]])
+            for some in np.array_split(np.arange(count, dtype=INT32), -(-count // CALL_EVENTS)):
+                yield columns.pick(some), counted[some]
+            position, first, count = position + count, end, 0
