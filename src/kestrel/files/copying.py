@@ -38,8 +38,7 @@ class Copier:
         """Queues of the files whose holders are not their targets: those that lack copies, and the others."""
         self.not_before: dict[str, float] = {}
         """Nodes that lately failed to take files."""
-        self.refusing: set[str] = set()
-        """Those whose last attempt failed."""
+        self.refusing = targets.refusing
         self._moving: set[str] = set()
         self._taking: dict[Urgency, set[str]] = {Urgency.REPAIR: set(), Urgency.MOVE: set()}
 
@@ -100,7 +99,8 @@ class Copier:
         stores = (self._transfers.store_on(name, share, urgency) for name, share in shares.items())
         verified = dict(zip(shares, await asyncio.gather(*stores), strict=True))
         self.not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}
-        self.refusing = (self.refusing - shares.keys()) | {name for name in shares if not verified[name]}
+        self.refusing.difference_update(shares)
+        self.refusing.update(name for name in shares if not verified[name])
         placed = {}
         for ref, nodes in batch.items():
             holders = placement.holders_after(ref, [name for name in nodes if ref.name in verified[name]])

@@ -11,7 +11,7 @@ from kestrel.files.catalog import Catalog
 from kestrel.files.drafts import is_draft
 from kestrel.files.host import Host
 from kestrel.files.slices import summaries
-from kestrel.log.route import Route
+from kestrel.log.route import COPIES, Route
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.files import FileRef
 
@@ -30,6 +30,8 @@ class Targets:
         self.replicas: tuple[str, ...] = ()
         self.gone: set[str] = set()
         self.down: set[str] = set()
+        self.refusing: set[str] = set()
+        """Those whose last attempt to take files failed."""
         self._draining: set[str] = set()
         self._stripes: dict[int | None, tuple[str, ...]] = {}
         """The replicas of each open stripe."""
@@ -45,7 +47,10 @@ class Targets:
         published = self._catalog.published.get(ref.name)
         if period is not None and (published is None or time.monotonic() >= published + SETTLE_S):
             # Without homes, as while the coordinator is down, a cold file stays where it is.
-            homes = (name for name in self._homes.get(period, ()) if name not in self._draining)
+            unfit = self._draining
+            if len(ref.holders) < COPIES or not self.gone.isdisjoint(ref.holders):
+                unfit = unfit | self.refusing.difference(ref.holders)
+            homes = (name for name in self._homes.get(period, ()) if name not in unfit)
             preferred = (*homes, *self._in_place(ref))
         elif ref.share is None or self._is_of_open_stripe(ref):
             preferred = self.keepers(ref)
