@@ -150,7 +150,8 @@ class Node:
     def fitness(self) -> Fitness:
         if self.full:
             return Fitness.FULL
-        return Fitness.AILING if self.pulse.slow or self._monotonic < self._ailing_until else Fitness.FIT
+        is_ailing = self.pulse.slow or self._monotonic < self._ailing_until or self.control.is_cut_from_store
+        return Fitness.AILING if is_ailing else Fitness.FIT
 
     @property
     def closed(self) -> str:

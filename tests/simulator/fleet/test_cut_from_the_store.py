@@ -38,3 +38,17 @@ def test_an_outage_of_the_whole_store_blames_no_node_and_moves_no_leader():
         assert world.routes == routes
 
     simulate(0, story)
+
+
+def test_a_leader_that_would_hear_of_no_order_hands_over_for_good():
+    async def story(world):
+        await world.create(3)
+        coordinator = (await world.status()).coordinator
+        cut = next(route.leader for route in world.routes.values() if route.leader != coordinator)
+        world.etcd.serves = lambda process: process.name != cut
+        await world.until(lambda _: all(route.leader != cut for route in world.routes.values()), "it leads nothing", 20)
+        for _ in range(60):
+            await asyncio.sleep(1)
+            assert all(route.leader != cut for route in world.routes.values())
+
+    simulate(0, story)
