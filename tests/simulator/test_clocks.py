@@ -171,7 +171,7 @@ def test_live_impressions_contradict_the_clocks_at_any_log_however_long_it_takes
         assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
         world.skew_ms.clear()
         async with asyncio.timeout(5):
-            await scene.send("b")
+            await scene.sender.send([scene.event("b", world.true_ms())])
 
     simulate(SEED, story)
 
