@@ -56,7 +56,9 @@ class FakeGateway:
         headers = {"Retry-After": self.retry_after}
         if self.problems or len(events) > self.most_events:
             status = self.problems.pop(0) if self.problems else 413
-            return web.json_response({"detail": f"problem {status}"}, status=status, headers=headers)
+            return web.json_response(
+                {"type": "/problems/some", "detail": f"problem {status}"}, status=status, headers=headers
+            )
         outcomes: dict[str, list[Any]] = {
             name: [] for name in ("unconfirmed", "refused", "rejected", "pending", "saved")
         }
@@ -73,7 +75,9 @@ class FakeGateway:
 
     async def _receipt(self, request: web.Request) -> web.Response:
         if self.receipt_problems:
-            return web.json_response({"detail": "no such receipt"}, status=self.receipt_problems.pop(0))
+            return web.json_response(
+                {"type": "/problems/some", "detail": "no such receipt"}, status=self.receipt_problems.pop(0)
+            )
         return web.json_response({"saved": self.receipts_due})
 
     async def _stream(self, request: web.Request) -> web.StreamResponse:

@@ -10,7 +10,8 @@ from kestrel.loading.measures import with_measured_fields
 
 @pytest.mark.parametrize("kind", [NotFound, Conflict, Expired])
 def test_a_bare_status_is_no_fact(kind):
-    assert type(error_for(kind.status, b'{"title": "So it is"}', "gateway")) is kind
+    assert type(error_for(kind.status, b'{"type": "/problems/some"}', "gateway")) is kind
+    assert type(error_for(kind.status, b'{"type": "about:blank", "title": "No backend"}', "proxy")) is KestrelError
     assert type(error_for(kind.status, b"<h1>No backend</h1>", "proxy")) is KestrelError
 
 

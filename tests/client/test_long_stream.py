@@ -47,7 +47,7 @@ async def test_a_stream_whose_start_expired_in_an_outage_goes_on_from_the_floor(
         floor = start + 60_000 * bool(starts)
         starts.append(parse_time(request.query.get("from", this_minute())))
         if starts[-1] < floor:
-            return web.json_response({"detail": "expired"}, status=410)
+            return web.json_response({"type": "/problems/expired", "detail": "expired"}, status=410)
         message = {"cursor": len(starts), "stale": False, "as_of": format_time(now_ms()), "floor": format_time(floor)}
         return web.Response(text=f"data: {json.dumps(message)}\n\n")
 

@@ -1,12 +1,14 @@
 """`750.000` is judged by its whole file, wherever the file's parts end."""
 
+import subprocess
+
 import pytest
 
 from kestrel.errors import Invalid
 from kestrel.loading.commas import DecimalCommas
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted
-from kestrel.loading.source import Layout, Source
+from kestrel.loading.source import Layout, Source, parts_from
 
 MAPPING = Mapping(summed={"price": ("click",), "revenue": ("click",)})
 AMBIGUOUS = "revenue '750.000' is ambiguous; write 750000 or 750.0000"
@@ -41,3 +43,11 @@ def test_a_pipe_remembers_a_sign_and_stops_at_one_that_comes_too_late(tmp_path):
     assert reasons(tmp_path / "log.csv", [";2,50"], [";750.000"], DecimalCommas()) == [AMBIGUOUS]
     with pytest.raises(Invalid, match="from line 2 on"):
         reasons(tmp_path / "log.csv", [";750.000"], [";2,50"], DecimalCommas())
+
+
+def test_a_resumed_pipe_heeds_the_parts_that_it_skips(tmp_path):
+    reasons(path := tmp_path / "log.csv", [";2,50"], [";750.000"])
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as cat:
+        source = Source(f"/dev/fd/{cat.stdout.fileno()}", Layout(), MAPPING)
+        (last,) = parts_from(source, 20_003)
+    assert [*fitted(last.convert(), source.mapping, {}, last.columns, last.commas)[1].values()] == [AMBIGUOUS]

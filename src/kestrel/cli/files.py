@@ -174,7 +174,8 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
             raise Invalid(f"--value {item!r} should look like --value type:1=impression")
         if re.search(r"=[^,]*,", old):
             raise Invalid(f"--value {item} would be one replacement; repeat --value for each")
-        values.setdefault(_field(name), {})[old] = new
+        if values.setdefault(_field(name), {}).setdefault(old, new) != new:
+            raise Invalid(f"--value names {name}:{old} twice; keep one")
     if args.clean and args.verbatim:
         raise Invalid("--clean and --verbatim contradict each other; keep one")
     return Mapping(

@@ -88,7 +88,8 @@ def _edits(args: argparse.Namespace) -> list[Edit]:
             name, _, price = map(str.strip, text.partition("="))
             if not price:
                 raise Invalid(f"{flag} {text!r} should look like {flag} conversion=0.5")
-            prices.setdefault("prices", {}).setdefault(name, {})[key] = price
+            if prices.setdefault("prices", {}).setdefault(name, {}).setdefault(key, price) != price:
+                raise Invalid(f"{flag} names {name} twice; keep one, or run two commands")
     if args.campaign and not prices:
         raise Invalid("--campaign needs --cpm or --cpc, or a type's --each or --of-sum")
     flags: Json = terms | ({"campaigns": {args.campaign: prices}} if args.campaign else prices)

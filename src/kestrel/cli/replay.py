@@ -197,8 +197,9 @@ def _measures(args: argparse.Namespace) -> dict[str, Any]:
             name, equals, fields = map(str.strip, text.partition("="))
             if not equals:
                 raise Invalid(f"--{flag} {text!r} should look like --{flag} {example}")
-            value = fields if flag == "sum" else [*map(str.strip, fields.split(","))]
-            body.setdefault(f"edit_{flag}s", {})[name] = value if fields else None
+            value = (fields if flag == "sum" else [*map(str.strip, fields.split(","))]) if fields else None
+            if body.setdefault(f"edit_{flag}s", {}).setdefault(name, value) != value:
+                raise Invalid(f"--{flag} names {name} twice; keep one")
     return body
 
 

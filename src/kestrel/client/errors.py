@@ -71,7 +71,7 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
         problem = msgspec.json.decode(body, type=_Problem)
     except msgspec.DecodeError:
         problem = _Problem()
-    if not (problem.detail or problem.title):
+    if not problem.type.startswith("/problems/"):
         kind = _FROM_A_PROXY.get(kind, kind)
     if status == Outdated.status and problem.version is not None:
         return Outdated(problem.detail, problem.version)

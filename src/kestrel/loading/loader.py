@@ -136,12 +136,13 @@ class Loader:
                     tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = (await asyncio.to_thread(part.convert)).since(start[1])
+        events = await asyncio.to_thread(part.convert)
         if source.mapping.measured and not self._claimant:
             events, reasons = await asyncio.to_thread(
                 fitted, events, source.mapping, part.flaws, part.columns, part.commas
             )
             events = events.without(reasons)
+        events = events.since(start[1])
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())

@@ -35,7 +35,7 @@ from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
-from kestrel.loading.measures import shows_decimal_commas
+from kestrel.loading.measures import fitted, shows_decimal_commas
 from kestrel.loading.parquet import Parquet
 from kestrel.loading.rowids import RowIds, unhashed
 from kestrel.loading.rows import Events, Rows, shown
@@ -259,7 +259,11 @@ class Source:
 def parts_from(source: Source, from_line: int) -> Generator[Part]:
     """The parts that reach that line."""
     with closing(source.parts()) as parts:
-        yield from (part for part in parts if part.last_line >= from_line)
+        for part in parts:
+            if part.last_line >= from_line:
+                yield part
+            elif source.size is None and source.mapping.summed:  # A pipe can't be searched for decimal commas later.
+                fitted(part.convert(), source.mapping, part.flaws, part.columns, part.commas)
 
 
 def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
