@@ -4,6 +4,7 @@ Tests that count files give their events ids from `in_first_share`.
 `tests/spread.txt` lists the tests of backups, drains, lost files and lost disks: pass it as `@tests/spread.txt`.
 """
 
+import os
 from itertools import count
 
 import pyarrow as pa
@@ -19,6 +20,8 @@ EXCUSED = {
     "tests/backup/test_during_an_upgrade.py": "it begins on release 0.4.0, which can't spread a partition",
     "acknowledged[before the takeover]": "it looks for the home's problem, and status rightly names the stripe",
 }
+ONLY_THE_FIRST = "test_one_unavailable_partition_leaves_gateways_ready"
+"""It stops two replicas of the first partition, and needs the second to go on. That one's stripes could lie on them."""
 
 
 def pytest_collection_modifyitems(items):
@@ -46,10 +49,13 @@ def spread_every_partition():
 
 def spread(cluster):
     partitions = len(cluster.status()["partitions"])
-    for number in range(partitions):
+    wanted = 1 if ONLY_THE_FIRST in os.environ["PYTEST_CURRENT_TEST"] else partitions
+    for number in range(wanted):
         advertiser = next(name for name in map(str, count()) if partition_of(name, partitions) == number)
         assert cluster.post("/v1/spread", {"advertiser": advertiser, "over": LOGS}).status < 300
-    wait_until(lambda: all(each["logs"] == LOGS for each in cluster.status()["partitions"]), "the stripes to open")
+    wait_until(
+        lambda: all(each["logs"] == LOGS for each in cluster.status()["partitions"][:wanted]), "the stripes to open"
+    )
     cluster.wait_healthy()
 
 
