@@ -50,7 +50,8 @@ class Brokers:
 class Member:
     def __init__(self, brokers, cluster, folder, name, flags):
         self.reports = folder / f"{name}.out"
-        where = "--brokers", brokers.address, "--topic", "events", "--group", "g", "--dir", cluster.dir
+        topic = () if "--topic" in flags else ("--topic", "events")
+        where = "--brokers", brokers.address, *topic, "--group", "g", "--dir", cluster.dir
         command = sys.executable, "-m", "kestrel", "consume", *where, "--json", "--report-every", "1s", *flags
         with self.reports.open("w") as output:
             self.process = subprocess.Popen(command, cwd=folder, stdout=output)

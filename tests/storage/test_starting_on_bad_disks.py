@@ -54,7 +54,7 @@ def test_a_leader_that_can_neither_read_nor_replace_a_file_gives_way(start_clust
     wait_until(lambda: f"Check the file system of n{planned}" in problems(cluster), "status to name the file")
     wait_until(lambda: cluster.leader(0) not in (None, f"n{planned}"), "another node to lead")
     assert read(cluster)[0] == 1
-    assert cluster.get("/healthz", node=planned).status == 503
+    assert wait_until(lambda: cluster.get("/healthz", node=planned), "its gateway to listen").status == 503
 
 
 def test_a_bad_inode_does_not_stop_garbage_collection(tmp_path):
