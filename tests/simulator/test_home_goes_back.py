@@ -1,13 +1,12 @@
 """`trust-disks` takes a home back in time. Its stripes keep all that they hold, and no other loss is silent."""
 
 import asyncio
-import contextlib
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict, NotLeader, Unavailable
+from kestrel.errors import Conflict, Unavailable
 from kestrel.partition.submit import Archived, Outcome
 from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
@@ -17,6 +16,7 @@ from tests.simulator.clients import Reader, log_of
 from tests.simulator.disasters import images_of, kill_all, restart_on
 from tests.simulator.process import call
 from tests.simulator.run import simulate
+from tests.simulator.test_hard_times import soon
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 
@@ -40,12 +40,13 @@ async def receipt_of_a_late_event(scene, name):
 
 async def check_lost(scene, cursor, receipt):
     assert scene.timeline.has_lost(cursor)
+    # A home that has just opened forgotten stripes again looks settled, until their first round marks them as broken.
+    await soon(
+        lambda: all(each.broken or each.number != receipt.partition for each in scene.timeline.spread.stripes), 2
+    )
+    await scene.settle()
     with pytest.raises(Conflict, match="lost"):
-        async with asyncio.timeout(2):
-            while True:
-                with contextlib.suppress(NotLeader):  # A leader serves nothing while it builds its fold again.
-                    await call(scene.world, "client", scene.leader.name, receipt, 2)
-                    break
+        await call(scene.world, "client", scene.leader.name, receipt, 2)
 
 
 @pytest.mark.parametrize(("stripes_before", "first_round_after_s"), [(0, 0), (1, 0), (1, 3)])
