@@ -12,11 +12,12 @@ from kestrel.epochs import progress
 from kestrel.epochs.beside_replay import DUTY, _Recount
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.restating import compare_totals
+from kestrel.epochs.retention import describe_hold
 from kestrel.epochs.staging import _Round
 from kestrel.errors import Unavailable
 from kestrel.slowpath.replay import count_range
-from kestrel.timeline.records import Switch
-from tests.simulator import custom_rule, run, stripes
+from kestrel.timeline.records import Book, Switch
+from tests.simulator import custom_rule, run, settings, stripes
 from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.clients import ADVERTISERS, Reader
 from tests.simulator.run import simulate
@@ -80,6 +81,26 @@ def test_before_the_upgrade_is_finished_the_epoch_says_what_it_waits_for():
         world.cluster = world.cluster.at_newest_level()
         world.announce()
         await soon(lambda: timeline.epoch_of(scene.minute).number == 3, 60)
+
+    with patch.object(run, "World", partial(World, level=5)):
+        simulate(SEED, story)
+
+
+def test_before_the_upgrade_is_finished_a_cut_waits_for_the_recount_behind_the_replay():
+    async def story(world):
+        scene, retention_ms = await beside_a_staged_replay(world), 300_000
+        timeline, partition = await miss_a_closing(world, scene, 3), leading(world, scene.number)
+        await partition.propose(Book("acme", 0, "rates", b"x"))
+        await asyncio.sleep(420)
+        settings.order(world, world.settings.lateness_ms, retention_ms, (world.true_ms() - retention_ms) // 60_000)
+        await soon(lambda: "it follows epoch 2" in str(describe_hold(partition.node.view, partition)))
+        await asyncio.sleep(60)
+        assert timeline.floor <= scene.minute < timeline.change.floor
+        partition.observers.append((records := []).append)
+        order(world, OTHER, cancelled=True)
+        await soon(lambda: timeline.floor > scene.minute, 120)
+        (switch,) = (each for each in records if isinstance(each, Switch))
+        assert (switch.epoch, switch.restated.counts) == (3, {"acme": (1, 0, 0, 0)})
 
     with patch.object(run, "World", partial(World, level=5)):
         simulate(SEED, story)
