@@ -93,6 +93,6 @@ Throw-away plugins did the following. Aimed pauses found five of the six, and th
 | Threads switched every 10 µs, with small socket buffers or with pauses | 1,087 and 409 |
 
 Three kinds of failure were the plugins' own, to judge by the code. A sandbox takes a child that `ptrace` holds for a stopped one. A repeated test
-met its last run's look-ups of names. And with midnight moved into a test, `time.time` disagreed with a file's date.
+met its last run's look-ups of names. And with midnight moved into a test, `time.time` disagreed with a file's date, as was [shown later](proving-chance-failures.md).
 
 Nothing here makes a machine faster, so a test that fails only on a fast one can still be found only by reading.

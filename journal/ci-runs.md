@@ -35,6 +35,13 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `406f6446`, beside that run | Passed | | |
 | `ca9b5d40`, on an idle machine | Passed | | |
 | `ca9b5d40` | Stopped at 99%, after 1 had failed | `control/test_live_changes.py`, **by chance** | Probably [bug 769](bug-769-slower-newcomer-got-no-work.md) |
+| `d41f456c` | Passed | | |
+| `d41f456c`, in CI itself | Passed, in 995 s | | |
+| `d41f456c`, at a load of up to 135 | 4 failed, all **by chance** | Two in `node/test_hanging_identities.py` | [Their replays starved](proving-chance-failures.md) at idle priority. |
+| | | `control/test_safe_to_go_on.py` | Its wait of 1 s ended before the nodes' next reports. |
+| | | `storage/test_files.py` | [Bug 841](bug-841-closed-network-kept-serving.md) |
+| `0ab7b7af` | 2 failed | `loading/test_kafka.py` | It gave `--topic` twice, which is refused since `25153df0`. |
+| | | `simulator/test_clocks.py` | A new test, which `9f55301d` mended |
 
 ## Repeats
 
@@ -43,8 +50,8 @@ Each test ran 30 times beside that other work, without cores of its own.
 | Test | Passed | Cause of its earlier failure |
 |---|---|---|
 | `test_flood_of_handshakes.py` | 30 | Probably [bug 670](bug-670-light-address-waits-for-a-floods-rest.md), which was fixed first |
-| `test_overloaded_partition.py`, bodies of over 1 MiB | 30 | Not found |
-| `upgrade/test_under_traffic.py` | 30 | Not found. A failure now names the broken check, and keeps its record. |
+| `test_overloaded_partition.py`, bodies of over 1 MiB | 30 | Probably [bodies that were refused whole](proving-chance-failures.md#the-overloaded-partition) |
+| `upgrade/test_under_traffic.py` | 30 | [Not found](proving-chance-failures.md#the-upgrade-under-traffic). A failure now names the broken check, and keeps its record. |
 | The feed's loss with 0.1.0's files | 30 | Probably [bug 452](bug-452-feed-misses-emptied-windows.md) |
 | The repeated order | 30 | Probably [bug 456](bug-456-an-order-overlooks-a-young-log.md) |
 | The tests of bugs 272, 380, 388 and 393 | 30 each | |
@@ -67,7 +74,7 @@ One cluster found its port taken. A tester's script was using the suite's range 
 Waiting for luck found too few. So the tests ran with their processes paused at random.
 That found [five more kinds](chance-failures-in-process.md) among the tests without real nodes, all faults of the tests.
 
-With real nodes, 1,588 of 1,595 passed. By their logs, six failures came from the pauses themselves, and one from a load of 110. That is not proved.
+With real nodes, 1,588 of 1,595 passed. [The seven failures' causes](proving-chance-failures.md) were shown later. One was a bug in the product.
 The tests of upgrades and packaging, and those that need cores of their own, were left out. `billing/test_limits.py` passed 31 times in 31 after its fix.
 
 CI sets `CI=true`, under which Hypothesis draws other examples. My runs do so from `78fc9b83` on.
