@@ -55,3 +55,8 @@ async def test_a_change_since_the_rebuild_stands_and_the_lost_orders_are_named(s
     said, held = await recover(store, *KNOWN, *LATER)
     assert held == {TOKEN: b"", SECOND: b"activated"}
     assert said[0].endswith("order these again: epochs/2, epochs/3")
+
+
+async def test_the_same_change_since_the_rebuild_is_no_conflict(store):
+    await store.commit({}, {SECOND: codec.wrap(b"cancelled")})
+    assert await recover(store, *KNOWN, *LATER) == ([], {TOKEN: b"", SECOND: b"cancelled", THIRD: b"ordered"})

@@ -107,9 +107,7 @@ def missed(
     """An operator's changes that a rebuild did without: those that can still be made, and the keys of the others."""
     newer = {key: each for key, each in late.items() if is_operators(key) and each > offered.get(key, _NEVER)}
     newer = {key: each for key, each in newer.items() if REVOKED in key or each.value != offered.get(key, _NEVER).value}
-    if all(
-        offered.get(key, _NEVER).value == stored[key].value for key in newer if key in stored and REVOKED not in key
-    ):
+    if all(stored[key].value in (offered.get(key, _NEVER).value, newer[key].value) for key in newer.keys() & stored):
         return newer, []
     # Orders build on each other. Revocations don't.
     revoked = {key: each for key, each in newer.items() if REVOKED in key}
