@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Iterable
+from itertools import permutations
 
 from kestrel.cluster.checked_store import PROBE
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.reports import Shortfall
+from kestrel.cluster.unreached import Knock
 from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
 from kestrel.control.messages import AskCheckIn, CheckIn, TryStore
@@ -29,6 +31,7 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, 
         return ["the cluster is forming"]
     # Files are counted only if the rest is well, since that makes every holder look at its disk.
     obstacles = await _of_store(view) or await _of_replicas(network, routes.values())
+    obstacles = obstacles or await _of_links(network, routes.values())
     obstacles = obstacles or await _of_links_to_store(network, routes.values())
     obstacles = obstacles or await _of_saving(network, routes.values())
     obstacles = obstacles or [
@@ -80,6 +83,20 @@ async def _of_replicas(network: Network, routes: Iterable[Route]) -> list[str]:
         for name in route.nodes:
             voters.setdefault(name, []).append(route)
     return [obstacle for found in await asyncio.gather(*(ask(*pair) for pair in voters.items())) for obstacle in found]
+
+
+async def _of_links(network: Network, routes: Iterable[Route]) -> list[str]:
+    """Followers use the link between them only to take over, so nothing else shows that it is cut."""
+
+    async def ask(name: str, other: str, log: int) -> str:
+        try:
+            await network.call(name, Knock(log, other), bool, 2 * _ASK_S)
+        except KestrelError as error:
+            return f"node {name} can't reach {other}: {error}"
+        return ""
+
+    links = {pair: route.partition for route in routes for pair in permutations(route.nodes, 2)}
+    return list(filter(None, await asyncio.gather(*(ask(*pair, log) for pair, log in sorted(links.items())))))
 
 
 async def _of_links_to_store(network: Network, routes: Iterable[Route]) -> list[str]:

@@ -128,14 +128,15 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
     if is_stripe(route.partition):  # Its home reports how old answers are, and how long windows have waited.
         report = replace(report, lag_ms=0, closing_lag_ms=0)
     stale = report.lag_ms > limits.STALE_AFTER_MS
-    is_doubtful = stale or not (report.caught_up or roster.indirect.isdisjoint(route.nodes))
+    has_cut_link = not roster.indirect.isdisjoint(route.nodes)
+    is_doubtful = stale or (has_cut_link and not report.caught_up)
     state: PartitionState = "healthy"
     if leader is None:
         unheard = any(replica.state == "unknown" and replica.node == route.leader for replica in replicas)
         state = "unknown" if unheard else "unavailable"
     elif sum(replica.state == "down" for replica in replicas) > 1 or (absent > 1 and is_doubtful):
         state, leader = "unavailable", None
-    elif absent or report.shortfall.missing or stale:
+    elif absent or report.shortfall.missing or stale or has_cut_link:
         state = "degraded"
     elif set(planned) != set(route.nodes) or planned[0] != route.leader:
         state = "moving"
