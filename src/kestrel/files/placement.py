@@ -56,8 +56,6 @@ def homes(
     leaving: Collection[str],
 ) -> tuple[str, ...]:
     """A period changes homes on a repeated offer only, and not for a node that may merely be restarting."""
-    if down and not present:
-        return ()
     if len(present) < COPIES or any(name in leaving for name in present):
         return offered
     return offered if offered == offered_before and not any(name in down for name in present) else present

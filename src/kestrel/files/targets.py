@@ -37,6 +37,8 @@ class Targets:
         """The replicas of each open stripe."""
         self._homes: dict[int, tuple[str, ...]] = {}
         self._offered: dict[int, tuple[str, ...]] = {}
+        self._tentative: set[int] = set()
+        """The periods whose offers all came while a holder was down. Their homes take only files that have to move."""
 
     def of(self, ref: FileRef) -> tuple[str, ...]:
         if ref.bucket:
@@ -50,6 +52,8 @@ class Targets:
             unfit = self._draining
             if len(ref.holders) < COPIES or not self.gone.isdisjoint(ref.holders):
                 unfit = unfit | self.refusing.difference(ref.holders)
+            elif period in self._tentative and self._draining.isdisjoint(ref.holders):
+                unfit = set(self._homes[period])
             homes = (name for name in self._homes.get(period, ()) if name not in unfit)
             preferred = (*homes, *self._in_place(ref))
         elif ref.share is None or self._is_of_open_stripe(ref):
@@ -101,13 +105,14 @@ class Targets:
         days = await summaries(table, _periods_on_disks, "archive", "incoming") if staying else ()
         cold = sorted({period for periods in days for period, end in periods.items() if end <= until})
         offered = await self._node.control.homes(self._partition.number, cold) if cold else {}
-        before, leaving = self._homes, self.gone | self._draining
+        before, leaving = (self._homes, self._tentative), self.gone | self._draining
+        firm = {period: names for period, names in self._homes.items() if period not in self._tentative}
         self._homes = {
-            period: placement.homes(before.get(period, ()), self._offered.get(period, ()), names, self.down, leaving)
+            period: placement.homes(firm.get(period, ()), self._offered.get(period, ()), names, self.down, leaving)
             for period, names in offered.items()
         }
-        self._offered = offered
-        return before != self._homes
+        self._offered, self._tentative = offered, offered.keys() - firm.keys() if self.down else set()
+        return before != (self._homes, self._tentative)
 
     def _is_of_open_stripe(self, ref: FileRef) -> bool:
         spread = self._partition.timeline.spread
