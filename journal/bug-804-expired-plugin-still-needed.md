@@ -12,3 +12,5 @@ For code that is gone it now answers from the rules, and "perhaps" for a plugin'
 **Cost.** After a definition is uninstalled, late clicks are counted as if there might be a cap, which reads earlier clicks too.
 
 **Test.** `tests/timeline/test_expired_rules.py`.
+
+**What the first version missed.** A leader screens events before it rejects those that are too old. So one such event met the uninstalled plugin, and deposed each leader, as another model showed. Screening now begins where the needed code does.

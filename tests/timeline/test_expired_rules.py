@@ -1,15 +1,20 @@
 """Counts that outlast their raw records keep their epoch's number, but need neither its code nor its lists."""
 
+import json
+
 import pytest
 
 from kestrel.archive.tally import caps_clicks
 from kestrel.billing.late import blocks_all_of
+from kestrel.counting.decode import Router
 from kestrel.counting.definition import supports_all
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.fastpath.state import State
+from kestrel.partition.screen import Screen, run_job
 from kestrel.stripes.rules import extract
 from kestrel.timeline import checkpoint
 from kestrel.timeline.timeline import Timeline
+from tests.cluster import event
 from tests.timeline.test_counts_retention import OLD, Keeping
 
 SHAPES = "an epoch", "a piece of the epoch in force"
@@ -46,3 +51,14 @@ def test_short_lists_expire_with_the_raw_records(shape):
         old = timeline.epoch_of(OLD - 1).at(OLD - 1)
         assert (old.number, old.sums) == (number, {"click": "price"})
         assert not blocks_all_of(Epoch(4), old, "click")
+
+
+@pytest.mark.parametrize("fields", [{"rules": Rules(custom={"uninstalled": {}})}, {"definition": 7999}], ids=str)
+@pytest.mark.parametrize("shape", SHAPES)
+def test_an_event_that_is_too_old_is_not_tried_on_that_code(shape, fields):
+    timeline = (script := lifted(shape, **fields)).timeline
+    script.age(500)
+    events = [event(f"e{time}", time=time) for time in ((OLD - 1) * 60_000, timeline.time)]
+    (router := Router(1)).add("\n".join(map(json.dumps, events)).encode(), False)
+    scopes = (screen := Screen()).scopes(timeline, parts := router.drain())
+    assert run_job(None, screen.job(timeline, scopes, parts, 0.0)) == []

@@ -87,6 +87,9 @@ class Screen:
             return []
         first, until = min(p.min_time for p in parts) // MINUTE_MS, max(p.max_time for p in parts) // MINUTE_MS + 1
         start, end = timeline.settings.dedup_reach(first, until)
+        # Older events are rejected, and their minutes' plugins may be uninstalled.
+        if (start := max(start, timeline.settings.dedup_start(timeline.final_until))) >= end:
+            return []
         found = list(epoch_ranges(timeline.fold_schedule(), start, end))
         if timeline.pending and pending_too:
             found.append((max(start, timeline.closed_until), end, timeline.pending.epoch))
