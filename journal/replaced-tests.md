@@ -75,3 +75,33 @@ The manual allows that only when a fold is rebuilt, and nothing had restarted. T
 
 Another model checked two more changes, and found both as strict: the ids of `bulky` in `tests/backup/test_faults.py`, and the oracle's barriers after `trust-disks` ([seed 3088](checking-spread-partitions.md)).
 By its reading, the oracle now also keeps an `Opened` that the partition undoes, which could fail another seed wrongly.
+
+## Tests that changed after `d41f456c`
+
+A model that wrote none of the changes read each one, up to `d963ae9a`. No limit or seed was eased, and nothing under `checks/` changed.
+It found one new retry and one lost case, and mended both.
+
+| Change | Verdict |
+|---|---|
+| `9d67a2ed`: `check_lost` asked again after `NotLeader` | **The retry is gone.** It hid no fault. The home had just opened its forgotten stripes again, and looked settled for 32 ms. Their first round then marked them as broken, so the leader rebuilt its fold and dropped the call, which a gateway would repeat. The test now waits for that round, and asks once. It passes on the commit where it failed. |
+| `9d67a2ed`: a cut waits for a recount *beside* a replay | **As strict at level 6, but it lost the older path.** Below that level the recount still waits *behind* the replay. `simulator/test_missed_windows.py` now tests that, and fails if the cut doesn't wait. |
+| `6b7904cc`: the oracle's barrier at minute 0 | **A correction, and as strict.** In seed 3627 of `--upsets mixed`, a new cluster opens stripes at log time 0, under a second before their first barrier. The oracle took that 0 for "no stripes". |
+| `HARMLESS` gains `senders_until` and `senders_times` | **Right.** 0.5.0 ignores both fields, and no record holds them. A stripe that it leads stays unheard, so bug 860 remains there. |
+| `2b3a7e8c`: hanging identities at ordinary priority | **Accepted, though easier on a busy machine,** which is the purpose. Loads, limits and assertions are the same. These tests no longer meet a starved plugin; `counting/test_sandbox.py` does. |
+| `2b3a7e8c`: `wait` blames the store | **As strict** on the cause, since the first real obstacle must name it. That may now take over 1 s. |
+| `2b3a7e8c`: held steps | **Stricter.** It also holds workers that start later. |
+| `2b3a7e8c`, `0e3d4709`, `a88777b0`: waits for a restarted node or a new coordinator | **As strict.** Each awaits a precondition, and the check still gets one try. |
+| `9f55301d`: a live event once the clocks are right | **Accepted,** with the same 5 s. The old event was late, so it also waited for a step, and took 2.4 to 5.2 s. |
+| `65ab08f6`: one test spreads only its first partition | **Accepted.** It needs the second to go on, and that one's stripes could lie on the paused nodes. |
+| Bug 564: the tests of `may_miss_changes` | **Stricter.** The same faults now check the verdict itself. They lengthen `ASK_S`, and so don't check that time. |
+| Bugs 751, 753, 754 and 761: moved, without their marks | **As strict or stricter.** A home that goes back past a resize must now keep 7 events in place of 4, while the logs last. |
+| Bug 750: narrowed | **Accepted.** The old case passes only for a merge at level 6. A merge below that level stays a known issue, with no test of its own. |
+| Fakes, the shapes of results, and Kafka's doubled `--topic` | **As strict.** |
+
+| New format | Beside 0.4.0 and 0.5.0 |
+|---|---|
+| `CaughtUp`, an archive's `origin`, `Job.position`, `Carve`, `Vouch`, `AskFate`, `SendAgain`, `is_cut_from_store`, and expired short lists | Only at level 6 |
+| `AskTypes`, `TryStore`, `AskCoordinatorsCheckIn` and `Relayed` | Sent at any level. Old nodes refuse or drop them, and the senders allow for that. |
+| The floor in a stripe's rules | 0.5.0 never reads it. |
+
+That comes from reading both releases' code. `tests/upgrade/test_shapes.py` and `test_simulated.py` passed too.
