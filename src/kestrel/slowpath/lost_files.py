@@ -1,13 +1,14 @@
 """A leader's answer to files of which no copy can be had: go on without them, and make up for it when it can."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
 from kestrel.archive import index
-from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.errors import Conflict, KestrelError, NotFound, Unavailable
 from kestrel.files.drafts import is_draft, staged_blocks
 from kestrel.files.transfer import Withheld
 from kestrel.settings import END_OF_TIME
@@ -23,6 +24,7 @@ from kestrel.times import format_minute
 PATIENCE_TRIES = 5
 """A second apart, so that a holder which is only restarting costs nothing."""
 DESCRIBED = 20
+TRACK_EVERY_S = 1.0
 _LOST_LIST = "put it back from a backup, or order the rules again in full with a replay of its minutes"
 
 Fetch = Callable[[Iterable[FileRef]], Awaitable[None]]
@@ -120,6 +122,22 @@ class Backfiller:
 
     async def work(self, reported: Iterable[str]) -> bool:
         """`reported` are the files that all their holders say they lack. Returns whether anything changed."""
+        if not self._partition.timeline.absent:
+            return await self._work(reported)
+        tracking = asyncio.create_task(self._keep_tracking())
+        try:
+            return await self._work(reported)
+        finally:
+            tracking.cancel()
+
+    async def _keep_tracking(self) -> None:
+        """A recount can take minutes, and status must not meanwhile advise giving up a file that is back."""
+        while True:
+            await asyncio.sleep(TRACK_EVERY_S)
+            with contextlib.suppress(KestrelError):  # The next piece of work meets it too, and reports it.
+                await self._track_copies()
+
+    async def _work(self, reported: Iterable[str]) -> bool:
         timeline = self._partition.timeline
         files = [timeline.files[name] for name in reported if name in timeline.files]
         drafts = {file.name: file for file in files if is_draft(timeline, file)}
