@@ -13,6 +13,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
 from kestrel.log.candidate import Obstacle, Phase
+from kestrel.log.logtime import Doubt
 from kestrel.log.route import COPIES
 from kestrel.meta.store import Quorum
 from kestrel.storage import versions
@@ -220,7 +221,7 @@ def _about_replicas(
         yield Problem("warning", subject, why)
     stripes = _some([f"stripe {number}" for number in stopped_stripes])
     mend_stripes = stripes and f"It is waiting for {stripes}. Mend that, and not the partition's own log."
-    if partition.lag_ms > limits.STALE_AFTER_MS:
+    if partition.lag_ms > limits.STALE_AFTER_MS and not (leader and Doubt.BEHIND in leader.alarms):
         yield Problem(
             "warning",
             subject,

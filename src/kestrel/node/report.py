@@ -6,12 +6,15 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
 from kestrel.control.effort import FOLLOWER, IDLE, LEADER, STANDBY, Effort, Work
 from kestrel.epochs import orders
 from kestrel.epochs.retention import describe_hold
+from kestrel.log.logtime import Dating
 from kestrel.partition.screen import describe_exemptions
 from kestrel.slowpath.lost_files import describe_absences
+from kestrel.timeline.stripes import is_stripe
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -49,17 +52,18 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
     )
     if not (partition.leading and replica.leader):
         return report
-    if doubt := replica.leader.clocks(now).doubt:
-        alarms.append(doubt.value)
+    if (clocks := replica.leader.clocks(now)).doubt:
+        alarms.append(clocks.doubt.value)
     if (load := partition.pressure()).level >= 0.5:
         alarms.append(f"refusing {'all' if load.level >= 1 else 'late'} events: {load.reason}")
     alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, partition)
-    alarms += describe_absences(timeline)
+    if not is_stripe(partition.number):  # A stripe has only a late copy of its home's absences.
+        alarms += describe_absences(timeline)
     return replace(
         report,
         leading=True,
         events_per_s=partition.rate.per_second(timeline.time, now.monotonic),
-        lag_ms=(partition.age_ms() or 0) if timeline.time else 0,  # A new log has no time until its first record.
+        lag_ms=_lag_ms(partition, clocks),
         exact_until=timeline.exact_until,
         closing_lag_ms=state.closing_lag_ms,
         unarchived_bytes=state.unarchived_bytes,
@@ -75,6 +79,14 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
         cores=effort.cores,
         bytes_per_s=effort.bytes_per_s,
     )
+
+
+def _lag_ms(partition: Partition, clocks: Dating) -> int:
+    """Clocks that are behind log time can't tell an age. The lag is then how far behind, and always counts as stale."""
+    if not partition.timeline.time:  # A new log has no time until its first record.
+        return 0
+    age_ms = partition.age_ms()
+    return max(clocks.time - clocks.latest, limits.STALE_AFTER_MS + 1) if age_ms is None else age_ms
 
 
 def work_of(partition: Partition) -> Work:
