@@ -19,7 +19,7 @@ from kestrel.backup.wire import Begin, Begun, Finish, flags_of, parse_file, pars
 from kestrel.cluster.records import CLUSTER, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
-from kestrel.configure.leader import restore_types
+from kestrel.configure.leader import restore_settings
 from kestrel.epochs import orders
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, decode_json, json_response
@@ -138,7 +138,7 @@ async def _finish(node: Host, request: Request) -> Response:
         await _add_orders(node.view, decoded)
         if finish.more:
             return json_response({"done": False})
-        await restore_types(node.view, node.network, node.leaders)
+        await restore_settings(node.view, node.network, node.leaders)
         await node.restore_lock.write(replace(current, stage="done"), revision)
     return json_response({"done": True})
 

@@ -85,12 +85,13 @@ async def _store_if_newer(view: ClusterView, logged: Change) -> None:
         await changes.write(view, logged, revision)
 
 
-async def restore_types(view: ClusterView, network: Network, leaders: Leaders) -> None:
+async def restore_settings(view: ClusterView, network: Network, leaders: Leaders) -> None:
     """For the end of a restore. Senders are waiting, and a gateway refuses the types that it has yet to hear of."""
     logged = [each.change for each in await leaders.each(AskStanding, InForce) if each.change]
-    if (newest := max(logged, key=lambda change: change.number, default=None)) and newest.types:
+    if newest := max(logged, key=lambda change: change.number, default=None):
         await _store_if_newer(view, newest)
-        await tell_gateways(view, network, newest.types)
+        if newest.types:
+            await tell_gateways(view, network, newest.types)
 
 
 async def _standing(node: Host, request: AskStanding) -> InForce:
