@@ -37,7 +37,7 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have no leader"
       - alert: KestrelStripeWithoutLeader
-        expr: max by (partition, stripe) (kestrel_replica_leading{stripe!=""}) == 0
+        expr: max by (partition, stripe) (kestrel_replica_leading{stripe!=""} or 0 * kestrel_partition_needs_stripe) == 0
         for: 30s
         labels: {severity: critical}
         annotations:

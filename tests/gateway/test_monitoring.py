@@ -8,6 +8,9 @@ from pathlib import Path
 import yaml
 
 from kestrel import limits
+from kestrel.cluster.layouts import Layout
+from kestrel.cluster.reports import NodeReport, PartitionReport
+from kestrel.gateway.gauges import from_report
 from tests.cluster import event
 from tests.docs.pages import MANUAL, prose
 
@@ -19,6 +22,7 @@ QUERIES = [re.sub(r"\$__\w+", "1m", target["expr"]) for panel in PANELS for targ
 
 HEALTHY = {
     "kestrel_partitions": "1x70",
+    'kestrel_partition_needs_stripe{partition="0",stripe="1024",instance="n1"}': "1x70",
     'up{job="kestrel",instance="n1"}': "1x70",
     'kestrel_replica_leading{partition="0"}': "1x70",
     **{f'kestrel_replica_caught_up{{partition="0",instance="n{n}"}}': "1x70" for n in range(3)},
@@ -80,6 +84,9 @@ def test_each_alert_fires_on_its_trouble_and_on_no_other(tmp_path):
         }
 
     cases = [case({}, [])] + [case({series: ill}, [name]) for name, (series, _, ill) in TRIGGERS.items()]
+    no_replica_left = {TRIGGERS["KestrelStripeWithoutLeader"][0]: "1x10 stale"}
+    cases.append(case(no_replica_left, ["KestrelStripeWithoutLeader"]))
+    cases.append(case(no_replica_left | {name: "1x10 stale" for name in healthy if "needs_stripe" in name}, []))
     events = 'kestrel_ingest_events_total{{outcome="{}"}}'.format
     during_an_import = {events("saved"): "0+6e7x70", events("rejected"): "0+6000x70"}
     cases.append(case(during_an_import, ["KestrelRejectingEvents"]))
@@ -91,6 +98,13 @@ def test_each_alert_fires_on_its_trouble_and_on_no_other(tmp_path):
     (tmp_path / "cases.yml").write_text(yaml.safe_dump({"rule_files": [str(ALERTS)], "tests": cases}))
     promtool("check", "config", ROOT / "monitoring" / "prometheus.yml")
     promtool("test", "rules", tmp_path / "cases.yml")
+
+
+def test_a_partitions_leader_names_the_stripes_that_it_needs():
+    report = NodeReport(partitions=(PartitionReport(partition=0, leading=True),))
+    layout = Layout(stripes=(2048,), planned=(3072,), retiring=((1024,),))
+    (family,) = (each for each in from_report(report, {0: layout}) if each.name == "kestrel_partition_needs_stripe")
+    assert [each.labels for each in family.samples] == [{"partition": "0", "stripe": log} for log in ("1024", "2048")]
 
 
 def test_the_boards_queries_are_valid(tmp_path):

@@ -1,6 +1,7 @@
 """The metrics that are read from a node's report at each scrape."""
 
 from collections.abc import Callable, Iterator, Mapping
+from itertools import chain
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, Sample
 
@@ -63,9 +64,13 @@ def from_report(report: NodeReport, layouts: Mapping[int, Layout]) -> Iterator[M
             family.samples = [Sample(family.name, _labels(each.partition), float(read(each))) for each in replicas]
             yield family
     logs = GaugeMetricFamily("kestrel_partition_logs", "How many logs take its impressions.", labels=["partition"])
+    needed = GaugeMetricFamily("kestrel_partition_needs_stripe", "1 for each stripe that takes or holds its events.")
     for home in (each.partition for each in led if not is_stripe(each.partition)):
-        logs.add_metric([str(home)], len(layouts.get(home, Layout()).stripes) or 1)
+        layout = layouts.get(home, Layout())
+        logs.add_metric([str(home)], len(layout.stripes) or 1)
+        needed.samples += [Sample(needed.name, _labels(log), 1.0) for log in chain(*layout.retiring, layout.stripes)]
     yield logs
+    yield needed
 
 
 def _labels(log: int) -> dict[str, str]:
