@@ -45,6 +45,9 @@ class Fault(enum.Enum):
     NO_BULK_DELETE = enum.auto()
     OBJECT_LOCK = enum.auto()
     """Takes no upload without a checksum."""
+    DISABLED_KEY = enum.auto()
+    """Lists its archives, and returns none."""
+    QUOTA = enum.auto()
 
 
 def environment(endpoint: str) -> dict[str, str]:
@@ -181,6 +184,10 @@ class _Forward(BaseHTTPRequestHandler):
         match fault:
             case Fault.THROTTLING:
                 return 503, error % (b"SlowDown", b"Please reduce your request rate.")
+            case Fault.DISABLED_KEY if self.command == "GET" and self.path.endswith(".parquet"):
+                return 400, error % (b"KMS.DisabledException", b"The key is disabled.")
+            case Fault.QUOTA if self.command == "PUT":
+                return 403, error % (b"QuotaExceeded", b"The bucket is full.")
             case Fault.PLAIN_404:
                 return 404, b"no route to a backend"
             case Fault.MAINTENANCE_PAGE:

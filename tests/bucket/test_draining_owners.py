@@ -6,16 +6,17 @@ from tests.cluster import wait_until
 from tests.s3 import S3
 
 
-@pytest.mark.parametrize("old", [["n0"], ["n0", "n1", "n2"]], ids=len)
-def test_a_drain_of_replicas_waits_for_the_bucket(start_cluster, s3: S3, old):
+@pytest.mark.parametrize(("leaving", "has_moved"), [(1, False), (3, False), (3, True)])
+def test_a_drain_of_replicas_waits_for_the_bucket(start_cluster, s3: S3, leaving, has_moved):
     def obstacles():
         return cluster.post("/v1/drain-check", {"nodes": old}).json()["obstacles"]
 
     def drained():
         return all(node["state"] == "drained" for node in cluster.status()["nodes"] if node["name"] in old)
 
-    bucket = f"{s3.name}-later"
-    cluster = start_cluster("--partitions", "1", "--archive", f"s3://{bucket}")
+    bucket, old = f"{s3.name}-later", ["n0", "n1", "n2"][:leaving]
+    flags = ("--archive", s3.url, "--moved-from") if has_moved else ("--archive",)
+    cluster = start_cluster("--partitions", "1", *flags, f"s3://{bucket}")
     for _ in old:
         cluster.add_node()
     assert cluster.cli("cluster", "drain", *old).returncode == 0

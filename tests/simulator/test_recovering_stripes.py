@@ -70,7 +70,7 @@ def test_a_drain_waits_for_the_files_of_a_cutover_that_is_written_but_not_commit
         scene, answer = SpreadScene(world), world.loop.create_future()
         await scene.spread(1)
         node, home = scene.leader, home_of(scene)
-        node.files.replicators = {scene.number: SimpleNamespace(may_place_on=lambda name: False)}
+        node.files.replicators = {scene.number: SimpleNamespace(may_place_on=lambda name: False, ownerships=())}
         propose = home.propose
 
         async def asking_meanwhile(record, *positions):

@@ -136,10 +136,11 @@ async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
         for file in files:
             for holder in file.holders:
                 held[holder] += file.size
-    if held.keys().isdisjoint(request.names) and replicator.ownership.may_lapse:
+    lapsing = [each.where for each in replicator.ownerships if each.may_lapse]
+    if lapsing and held.keys().isdisjoint(request.names):
         for name in request.names:
             if Role.STORE in (await node.view.directory.find(name)).roles:
-                raise Unavailable(f"the bucket's owners/{request.partition} has yet to name a node that stays")
+                raise Unavailable(f"{lapsing[0]} has yet to name a node that stays")
     return {name: held[name] for name in request.names if name in held}
 
 

@@ -49,6 +49,8 @@ UPLOADS_AT_ONCE = 8
 _BATCH_FILES = 256
 _BATCH_BYTES = UPLOADS_AT_ONCE * FULL_BYTES
 DELETES_IN_ROUND = 1000
+_MOST_WITHHELD = 8
+"""After an outage, only so many objects are read again before `cluster wait` passes. The scrub comes to the rest."""
 
 
 class Led(Protocol):
@@ -124,6 +126,8 @@ class Objects:
         """What waited under the last leader goes at once, or each takeover would start its wait again."""
         self._rounds: dict[str, int] = {}
         self._damaged: set[str] = set()
+        self._withheld: dict[str, str] = {}
+        """Why the bucket failed to return an object, by name. That doesn't make it lost."""
         self._rounds_to_list = self._rounds_to_sign = self._rounds_to_versions = 0
         self._signature_name, self._signature = f"leaders/{partition.number}", secrets.token_hex(16).encode()
         self._found_rival = deque([False], maxlen=GRACE_ROUNDS // SIGN_EVERY_ROUNDS)
@@ -139,6 +143,7 @@ class Objects:
             "deleting from the bucket": self._delete_dropped,
             "checking the bucket": self._watch,
             "reading the bucket's changed objects": self._read_changed,
+            "reading the bucket's objects": self._read_withheld,
             "looking for objects that the log doesn't name": self._find_strays,
         }
         async with asyncio.TaskGroup() as tasks:
@@ -151,8 +156,6 @@ class Objects:
 
     async def recount(self) -> None:
         """Brings `lost` and `unread` up to date, by lists that are made after this call began."""
-        with contextlib.suppress(KestrelError):  # Once `cluster wait` has passed, the next listed folder may go.
-            await self._ownership.review()
         self._damaged &= self._partition.timeline.files.keys()
         held, unlisted = await self._held(), list[FileRef]()
         listed: dict[str, dict[str, Listed]] = {}
@@ -172,6 +175,20 @@ class Objects:
             unread = await self._verified.review(own, listed[self.url], self._damaged)
         self.lost = (missing | self._damaged | (self.lost & unread.keys())) & self._partition.timeline.files.keys()
         self.unread = {name: tag for name, tag in unread.items() if name not in self.lost}
+
+    async def require_readable(self) -> None:
+        """A store may list what it can't return, so this reads a byte of one object."""
+        if not self._withheld and (held := await self._held()):
+            ref = random.choice(held)
+            try:
+                await Bucket(ref.bucket).has(ref)
+            except BucketTrouble as error:
+                self._withheld[ref.name] = str(error)
+        self._require_none_withheld()
+
+    def _require_none_withheld(self) -> None:
+        if name := min(self._withheld, default=""):
+            raise Unavailable(f"the bucket doesn't return {name}: {self._withheld[name]}")
 
     def found_lost(self, name: str) -> None:
         """A whole read of the object found it gone or damaged."""
@@ -375,6 +392,15 @@ class Objects:
                     del self.unread[ref.name]
         await self._verified.save()
 
+    async def _read_withheld(self) -> None:
+        refs = self._current(self._withheld)
+        self._withheld = {ref.name: self._withheld[ref.name] for ref in refs}
+        for ref in refs:
+            await self._check(ref)
+            if ref.name in self._withheld:
+                break
+        self._require_none_withheld()
+
     async def _scrub(self) -> None:
         """In a random order, so that a change of leader doesn't keep it to the same objects."""
         while True:
@@ -389,13 +415,16 @@ class Objects:
         """Whether it was found sound."""
         try:
             await Bucket(ref.bucket).verify(ref, self._pace)
+            self._withheld.pop(ref.name, None)
             return True
         except (NotFound, Damaged) as error:
+            self._withheld.pop(ref.name, None)
             if ref.name in self._partition.timeline.files:
                 log.error("partition %d: %s", self._partition.number, error)
                 self.found_lost(ref.name)
         except BucketTrouble as error:
-            log.debug("the scrub passes over %s: %s", ref.name, error)
+            if ref.name in self._withheld or len(self._withheld) < _MOST_WITHHELD:
+                self._withheld[ref.name] = str(error)
         return False
 
     def _current(self, names: Iterable[str]) -> list[FileRef]:

@@ -65,6 +65,7 @@ class Ownership:
         self.owned = self.is_refused = False
         self._partition, self._network, self._url = partition, network, url
         self._name = f"owners/{partition.number}"
+        self.where = f"{url}/{self._name}"
         self._reviewing = asyncio.Lock()
         self._listed: dict[str, str] = {}
         self._voters: tuple[Voter, ...] = ()
@@ -74,6 +75,16 @@ class Ownership:
         """Raises unless this cluster is the owner. It makes no request while the replicas stay as they are."""
         async with self._reviewing:
             await self._review()
+
+    async def require_current(self) -> None:
+        """Raises unless the bucket lists the folder of every replica, or this cluster is a copy."""
+        try:
+            await self.review()
+            if self._url and self._voters != self._partition.replica.route.voters:
+                raise Unavailable("a replica has not answered")
+        except KestrelError as error:
+            if not self.is_refused:
+                raise Unavailable(f"{self.where} has yet to name the replicas' folders: {error}") from error
 
     @property
     def may_lapse(self) -> bool:
@@ -97,7 +108,7 @@ class Ownership:
             self._voters = route.voters
 
     async def _check_claim(self) -> None:
-        where = f"{self._url}/{self._name}"
+        where = self.where
         try:
             content, _ = await Bucket(self._url).get(self._name)
         except NotFound:

@@ -109,8 +109,10 @@ class FileReplicator:
         """For each lost file, the nodes that have asked whether they need their copy."""
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
         pace = partial(node.files.transfers.pace, Urgency.REPAIR)
-        self.ownership = Ownership(partition, node.network, archive)
-        self.objects = Objects(partition, archive, self._upload, pace, self.ownership)
+        self._former = node.config.moved_from and f"{node.config.moved_from}/{node.view.cluster.id}"
+        self.ownerships = [Ownership(partition, node.network, url) for url in (archive, self._former)]
+        """Of the objects under --archive, and under --moved-from."""
+        self.objects = Objects(partition, archive, self._upload, pace, self.ownerships[0])
         self.shortfall = Shortfall(unconfirmed=len(partition.timeline.files))
 
     async def run(self) -> None:
@@ -123,9 +125,8 @@ class FileReplicator:
             tasks.create_task(_repeat(self._look_around))
             tasks.create_task(_repeat(self._review))
             tasks.create_task(self.objects.run())
-            if moved_from := self._node.config.moved_from:
-                url, partition = f"{moved_from}/{self._node.view.cluster.id}", self._partition
-                tasks.create_task(expire_former(partition, url, Ownership(partition, self._node.network, url)))
+            if self._former:
+                tasks.create_task(expire_former(self._partition, self._former, self.ownerships[1]))
             while True:
                 for name, holder in list(self._catalog.holders.items()):
                     if name not in self._calling and holder.due <= time.monotonic():
@@ -205,7 +206,10 @@ class FileReplicator:
 
     async def _look_everywhere(self) -> int:
         """Returns how many of the bucket's objects have changed since they were read."""
+        for ownership in self.ownerships:  # Once `cluster wait` has passed, the next listed folder may go.
+            await ownership.require_current()
         await self.objects.recount()
+        await self.objects.require_readable()
         changed = len(self.objects.unread)
         await self._review_all()
         holders = self._catalog.holders
