@@ -11,6 +11,6 @@ doesn't call that figure an age; its `clocks:` warning gives the cause.
 
 **Options.** A null would be plainer, but programs expect a number there (bug 767).
 
-**Cost.** None.
+**Cost.** The partition is degraded meanwhile, so `cluster wait` fails, as it does for any other stale partition.
 
 **Test.** `test_the_lag_counts_as_stale_while_the_clocks_are_behind` in `tests/simulator/test_new_log.py`.
