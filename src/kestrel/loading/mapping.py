@@ -97,6 +97,10 @@ class Mapping:
         return {key for keys in self.sources.values() for key in keys} | self.needed_keys
 
     @property
+    def may_drop_keys(self) -> bool:
+        return self.drop_unmapped or not self.read_keys.issubset(FIELDS)
+
+    @property
     def needed_keys(self) -> set[str]:
         needed = {key for name, keys in self.sources.items() if name in (*REQUIRED, *self.columns) for key in keys}
         return needed | ({column_key(self.click_column)} if self.click_column else set())

@@ -157,7 +157,7 @@ class Relay:
         self.gate = Gate(mapping)
         self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
         self._concurrency, self._warn = concurrency, warn
-        self._lacks_fields = not mapping.is_identity
+        self._lacks_fields = mapping.may_drop_keys
         """Flags must not drop a key that a sum or view reads, so messages wait until those are known."""
         self._piles: dict[Partition, deque[_Piece]] = {}
         """None is empty, and the one that has waited longest is first."""
@@ -202,14 +202,14 @@ class Relay:
             raise error
 
     async def _keep_learning(self) -> None:
-        while not self._mapping.is_identity:
+        while self._mapping.may_drop_keys:
             try:
                 self._mapping = await with_measured_fields(self._mapping, self._transport, LEARN_EVERY_S)
                 self._lacks_fields = False
             except (KestrelError, OSError) as error:
                 if not may_pass(error):
                     raise
-                self._obstacle = str(error)
+                self._obstacle = f"can't read /v1/measured-fields: {error}"
             await asyncio.sleep(LEARN_EVERY_S)
 
     async def _until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
