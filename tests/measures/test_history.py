@@ -79,6 +79,8 @@ class Story(World):
         self.random, self.most_keys, self.sheet = Random(seed), most_keys, Sheet()
         self.rates: dict[int, Json] = {}
         self.invoices: list[Json] = []
+        self.expired: dict[int, Epoch] = {}
+        """By minute, the epochs whose lists the timeline forgets with the raw records."""
         self.enforce(self.new_epoch())
         self.set_rates(START - 60)
 
@@ -88,7 +90,10 @@ class Story(World):
 
     def model(self, through: int = 2**53, epoch: Epoch | None = None) -> Model:
         log = [event for position, event in self.log if position <= through]
-        return Model(log, lambda minute: (epoch or self.timeline.epoch_of(minute)).at(minute), 3, self.most_keys)
+        return Model(log, lambda minute: (epoch or self.epoch_of(minute)).at(minute), 3, self.most_keys)
+
+    def epoch_of(self, minute: int) -> Epoch:
+        return self.expired.get(minute) or self.timeline.epoch_of(minute)
 
     def new_epoch(self) -> Epoch:
         random = self.random
@@ -132,7 +137,9 @@ class Story(World):
         lateness_ms = self.timeline.settings.lateness_ms
         self.publish(Configure(Change(self.timeline.position, lateness_ms, minutes * 60_000, 0, counts=own)))
         self.settle()
+        epochs = {minute: self.epoch_of(minute) for minute in range(START, self.now)}
         self.publish(plan_expiry(self.timeline, END_OF_TIME, END_OF_TIME))
+        self.expired = {minute: epoch for minute, epoch in epochs.items() if minute < self.timeline.floor}
         for name in before - self.timeline.files.keys():
             self.store.path(name).unlink()
 
