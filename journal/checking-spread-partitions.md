@@ -35,4 +35,6 @@ So no single run has passed all disasters. The cluster recovered from `restart-b
 `tests/spread.txt` has 193 tests, which took 11 minutes on five workers. They showed no bug. Five tests or fixtures assumed one log, and were changed. `tests/spread.py` explains the two that it skips.
 
 A later run passed 190 and failed one, **by chance**. A test of backups needs a file of over 1 MiB, and two stripes and two steps had cut its 3.2 MB into four. Its ids now have one share.
-No run of the whole list has passed yet, so `.ci/run` doesn't have it.
+
+Ten more runs on six workers took 8 to 11 minutes each. Six passed, the last two among them. The other four failed one test each, for [three faults of the tests](proving-chance-failures.md), and two of those runs were stopped early.
+`.ci/run` is to get the list once it has passed three times in a row.

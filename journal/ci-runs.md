@@ -40,8 +40,10 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `d41f456c`, at a load of up to 135 | 4 failed, all **by chance** | Two in `node/test_hanging_identities.py` | [Their replays starved](proving-chance-failures.md) at idle priority. |
 | | | `control/test_safe_to_go_on.py` | Its wait of 1 s ended before the nodes' next reports. |
 | | | `storage/test_files.py` | [Bug 841](bug-841-closed-network-kept-serving.md) |
-| `0ab7b7af` | 2 failed | `loading/test_kafka.py` | It gave `--topic` twice, which is refused since `25153df0`. |
+| `0ab7b7af` | 4 failed | `loading/test_kafka.py` | It gave `--topic` twice, which is refused since `25153df0`. |
 | | | `simulator/test_clocks.py` | A new test, which `9f55301d` mended |
+| | | `loading/test_kafka_losses.py` | It fails alone on that commit too, and passes on `2c3466b8`. |
+| | | `measures/test_history.py` | Its model read block lists from the timeline, which since `c8ff1dec` forgets those of expired minutes. |
 
 ## Repeats
 
@@ -58,6 +60,8 @@ Each test ran 30 times beside that other work, without cores of its own.
 | `test_long_reads.py`, and bug 388's with its limit back at 8 s | 30 each | |
 | Bug 115's | 29 | [It fails on half a core](bug-115-crowd-of-readers.md), so it has its mark again. |
 | Bug 117's | 28 | [Fork servers that are still loading](bug-117-backlog-delays-live-senders.md#just-after-a-start) take most of its slack. It has its mark again. |
+
+The overloaded partition's test passed another 30 times in 30 on `8c403b54`, beside a full run.
 
 In the run in which both of the last two failed, I had by mistake started a second copy of them on the same core.
 
