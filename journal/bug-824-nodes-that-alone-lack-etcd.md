@@ -11,6 +11,9 @@ Status looked only at the coordinator's link, and the census only at the gateway
 **Fix.** The census has every replica try a write. A node that has lacked the store for 10 s, while the coordinator has not, says so in its check-ins.
 Status names it, no plan has it lead, and it counts as ailing, so it hands over without having to see a plan.
 
+**What failed.** A third model added a second fault. A leader that also lacked the coordinator never learned that others had the store, so it now asks the deputies.
+One that had lost a follower kept leading, since ailing is no reason to hand over then. The cut now counts as a defect, which is.
+
 **Rejected, on paper.** Ailing whenever the store fails. Nodes notice an outage, and its end, at different times, so leaders would move for nothing.
 
 **Cost.** One write for each replica's node in each census. An order waits for those 10 s and the handover.

@@ -215,3 +215,27 @@ def test_replicas_return_to_a_zone_together_although_its_machines_are_slower():
     plans = next_plans(hosts, standings)
     assert [len({zones[name] for name in plan.nodes}) for plan in plans] == [3] * 6
     assert all(plan.nodes[0] == standings[plan.partition].plan.nodes[0] for plan in plans)
+
+
+def moving_to_the_third_zone(partitions):
+    hosts = cluster(9, zones=3)
+    standings = placed([host for host in hosts if host.zone != "z2"], [0.0] * partitions)
+    for plan in next_plans(hosts, standings):
+        standings[plan.partition] = standings[plan.partition]._replace(plan=plan)
+    return hosts, standings
+
+
+def test_a_move_that_is_given_up_leaves_the_sound_replica_where_it_is():
+    hosts, standings = moving_to_the_third_zone(7)
+    hosts += [Host("idle", "idle", "z0"), Host("idler", "idler", "z1")]
+    stuck = frozenset(host.name for host in hosts if host.zone == "z2")
+    plans = next_plans(hosts, [each._replace(shunned=stuck) for each in standings])
+    assert len(plans) == 7 and all({*plan.nodes} == {*standings[plan.partition].route.nodes} for plan in plans)
+
+
+def test_moves_to_a_zone_hold_up_no_repair():
+    hosts, standings = moving_to_the_third_zone(REPAIRS_AT_ONCE + 1)
+    (waiting,) = (each.plan for each in standings if not each.promoting)
+    hosts = changed(hosts, waiting.nodes[2], condition=Condition.DOWN, retired=True)
+    (plan,) = (each for each in next_plans(hosts, standings) if each.partition == waiting.partition)
+    assert waiting.nodes[2] not in plan.nodes

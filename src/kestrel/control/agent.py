@@ -101,7 +101,7 @@ class Control:
         self._run = secrets.token_hex(4)
         self._leaving = False
         self._cut_since = math.inf
-        """Since then this node has lacked the store, and the coordinator has not."""
+        """Since then this node has lacked the store, and the coordinator or a deputy has had it."""
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
         self._speed = Speedometer()
@@ -144,6 +144,7 @@ class Control:
             tasks.create_task(self._watch_host())
             tasks.create_task(self._follow_deputies())
             tasks.create_task(self._report_through_others())
+            tasks.create_task(self._ask_deputies_about_store())
             await self._keep_in_touch()
 
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
@@ -265,12 +266,27 @@ class Control:
                 log.warning("can't report to the coordinator: %s", error)
             return None
         self._missed = 0
-        others_have_store = self._view.level >= 6 and not reply.lacks_store  # Earlier releases don't say.
-        is_cut = others_have_store and self._view.meta.problem
-        self._cut_since = min(self._cut_since, time.monotonic()) if is_cut else math.inf
+        self._hear_of_store(others_have_it=self._view.level >= 6 and not reply.lacks_store)  # Older ones don't say.
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s
+
+    def _hear_of_store(self, others_have_it: bool) -> None:
+        is_cut = others_have_it and self._view.meta.problem
+        self._cut_since = min(self._cut_since, time.monotonic()) if is_cut else math.inf
+
+    async def _ask_deputies_about_store(self) -> None:
+        """In place of a coordinator that can't be reached."""
+
+        async def has_store(name: str) -> bool:
+            with contextlib.suppress(KestrelError):
+                return not await self._node.network.call(name, TryStore(), str, _ASK_S)
+            return False
+
+        while True:
+            await asyncio.sleep(until_tick(_ASK_S))
+            if self._view.meta.problem and self._missed and self._voters and (tenure := self._view.tenure):
+                self._hear_of_store(any(await asyncio.gather(*map(has_store, tenure.deputies))))
 
     async def _report_through_others(self) -> None:
         """Otherwise one cut link would have status say that this node's logs have no leader."""

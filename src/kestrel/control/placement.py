@@ -364,12 +364,16 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
         layout.move(standing.plan.nodes, nodes, standing.load, standing.group, standing.events_per_s)
         changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
 
-    repairs = REPAIRS_AT_ONCE - sum(standing.promoting for standing in standings)
+    def is_loss(standing: Standing) -> bool:
+        return any(layout.host(name).retired for name in standing.route.nodes)
+
+    # Replicas that can't stay are counted apart, so that they wait for no move that could be put off.
+    repairs = Counter(is_loss(standing) for standing in standings if standing.promoting)
     for standing in sorted(standings, key=lambda standing: _urgency(layout, standing)):
         nodes = standing.plan.nodes
-        if standing.forced or standing.promoting or (standing.led and repairs > 0):
+        if standing.forced or standing.promoting or (standing.led and repairs[is_loss(standing)] < REPAIRS_AT_ONCE):
             nodes = _repaired(layout, standing)
-            repairs -= nodes != standing.plan.nodes and not standing.promoting
+            repairs[is_loss(standing)] += nodes != standing.plan.nodes and not standing.promoting
         if (nodes := _ranked(layout, nodes, standing.route)) != standing.plan.nodes:
             change(standing, nodes)
     # Load that an absent node has shed will soon return to it, or go to its replacement.
@@ -402,8 +406,12 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
         crowded = any(layout.host(other).machine == host.machine for other in others)
         if (host.retired or never_arrived or given_up or crowded) and (successor := best_beside(others)):
             return (*others, successor)
-        if name in shunned and name not in voting and (successor := best_beside(others)) and successor not in shunned:
-            return (*others, successor)
+        if name in shunned and name not in voting:
+            leaving = (layout.host(each) for each in voting if each not in nodes)
+            sound = (each.name for each in leaving if each.condition <= Condition.SUSPECT and not each.retired)
+            successor = next((each for each in sound if layout.apart((*others, each))), None) or best_beside(others)
+            if successor and successor not in shunned:
+                return (*others, successor)
     # One at a time, so that the route can follow. A suspect node may be nearly full itself.
     all_run = all(layout.host(name).condition <= Condition.SUSPECT for name in nodes)
     lacks_zone = standing.led and all_run and layout.zones(nodes) < min(COPIES, layout.fit_zones)

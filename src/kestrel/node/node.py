@@ -267,6 +267,9 @@ class Node:
             self.full, now = self._shortage(), time.monotonic()
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
                 self._ailing_until = now + RECOVERY_S
+            for partition in self.partitions.values() if self.control.is_cut_from_store else ():
+                if partition.leading:
+                    partition.give_way(f"its leader, {self.name}, can't reach the metadata store", 1.0)
             self.wal.delete_remains()
             await asyncio.sleep(until_tick(0.25))
 

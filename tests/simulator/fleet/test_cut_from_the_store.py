@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from kestrel.control.census import find_obstacles
 from tests.simulator.fleet.run import simulate
 
@@ -50,5 +52,21 @@ def test_a_leader_that_would_hear_of_no_order_hands_over_for_good():
         for _ in range(60):
             await asyncio.sleep(1)
             assert all(route.leader != cut for route in world.routes.values())
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("lost", ["the coordinator", "a follower"])
+def test_it_hands_over_although_it_has_also_lost(lost):
+    async def story(world):
+        await world.create(5, partitions=5)
+        coordinator = (await world.status()).coordinator
+        route = next(each for each in world.routes.values() if coordinator not in each.nodes)
+        world.etcd.serves = lambda process: process.name != route.leader
+        if lost == "a follower":
+            world.processes[next(name for name in route.nodes if name != route.leader)].crash()
+        else:
+            world.connects = lambda *link: {*link} != {coordinator, route.leader}
+        await world.until(lambda _: world.routes[route.partition].leader != route.leader, "another leads", 25)
 
     simulate(0, story)
