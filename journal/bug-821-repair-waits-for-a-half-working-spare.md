@@ -11,7 +11,7 @@ Status names a newcomer that has nothing yet, or is held up.
 
 **What failed.** The first version missed a spare whose disk hangs, since its log grows in memory. A replica that says that it is held up now counts as standing still.
 Another model then gave a zone only a half-working store. Each move that was given up went on to some other idle machine; now the sound replica stays.
-Those moves also took all eight places for repairs, so four partitions kept two copies for 46 s after a death. Replicas that can't stay now have eight places of their own.
+Those moves also took all eight places for repairs, so four partitions kept two copies for 46 s after a death. Replicas that can't stay now have eight places of their own, and a replica's failure sets the patience back to 15 s.
 
 **Result.** The finder's script holds for a closed port, a cut link to the leader and a frozen disk. The first two were rebuilt after 25 and 24 s.
 

@@ -9,7 +9,7 @@ _MOST_DOUBLINGS = 6
 
 
 class Arrivals:
-    """Of one log, for as long as its replicas stay the same."""
+    """Of one log, for as long as its running replicas stay the same."""
 
     def __init__(self) -> None:
         self._progress: dict[str, tuple[int, float]] = {}

@@ -401,8 +401,9 @@ class Coordinator:
 
     def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:
         number, replicas = route.partition, set(route.nodes)
-        if number not in self._arrivals or self._arrivals[number][0] != replicas:
-            self._arrivals[number] = replicas, Arrivals()
+        running = {name for name in replicas if self.roster.health(name) in ("up", "draining")}
+        if number not in self._arrivals or self._arrivals[number][0] != running:  # A failure ends a long patience.
+            self._arrivals[number] = running, Arrivals()
         reports = {name: self.roster.replica(name, number) for name in expected if name not in replicas}
         # A log grows in memory even if its disk hangs, but then the replica says that something holds it up.
         positions = {name: report.position if report and not report.waiting else 0 for name, report in reports.items()}
