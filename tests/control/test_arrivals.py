@@ -15,3 +15,11 @@ def test_each_further_newcomer_gets_longer_and_a_shunned_one_gets_another_chance
     assert arrivals.review({"b": 0}, now) == arrivals.review({"b": 0}, now + 2 * PATIENCE_S) == {"a"}
     assert arrivals.review({"b": 0}, now + 2 * PATIENCE_S + 1) == {"a", "b"}
     assert arrivals.review({"b": 0}, now + SHUNNED_S) == {"b"}
+
+
+def test_a_replicas_failure_shortens_the_patience_again_and_pardons_nobody():
+    arrivals = Arrivals()
+    for now, newcomer in (0, "a"), (20, "a"), (20, "b"):
+        arrivals.review({newcomer: 0}, now, {"x", "y", "z"})
+    assert arrivals.review({"b": 0}, 21, {"x", "y"}) == {"a"}
+    assert arrivals.review({"b": 0}, 22 + PATIENCE_S, {"x", "y"}) == {"a", "b"}

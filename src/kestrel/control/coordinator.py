@@ -86,7 +86,7 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
-        self._arrivals: dict[int, tuple[set[str], Arrivals]] = {}
+        self._arrivals: dict[int, Arrivals] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
         self._began = self._balanced_at = self._had_store_at = time.monotonic()
@@ -402,12 +402,10 @@ class Coordinator:
     def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:
         number, replicas = route.partition, set(route.nodes)
         running = {name for name in replicas if self.roster.health(name) in ("up", "draining")}
-        if number not in self._arrivals or self._arrivals[number][0] != running:  # A failure ends a long patience.
-            self._arrivals[number] = running, Arrivals()
         reports = {name: self.roster.replica(name, number) for name in expected if name not in replicas}
         # A log grows in memory even if its disk hangs, but then the replica says that something holds it up.
         positions = {name: report.position if report and not report.waiting else 0 for name, report in reports.items()}
-        return self._arrivals[number][1].review(positions, now)
+        return self._arrivals.setdefault(number, Arrivals()).review(positions, now, running)
 
     def _peer_changes(self, plans: list[Plan]) -> dict[str, bytes]:
         names = self._voting.union(*(plan.nodes for plan in plans))
