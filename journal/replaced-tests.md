@@ -78,7 +78,7 @@ By its reading, the oracle now also keeps an `Opened` that the partition undoes,
 
 ## Tests that changed after `d41f456c`
 
-A model that wrote none of the changes read each one, up to `d963ae9a`. No limit or seed was eased, and nothing under `checks/` changed.
+A model that wrote none of the changes read each one, up to `c93603a5`. No limit or seed was eased, and nothing under `checks/` changed.
 It found one new retry and one lost case, and mended both.
 
 | Change | Verdict |
@@ -96,6 +96,8 @@ It found one new retry and one lost case, and mended both.
 | Bug 564: the tests of `may_miss_changes` | **Stricter.** The same faults now check the verdict itself. They lengthen `ASK_S`, and so don't check that time. |
 | Bugs 751, 753, 754 and 761: moved, without their marks | **As strict or stricter.** A home that goes back past a resize must now keep 7 events in place of 4, while the logs last. |
 | Bug 750: narrowed | **Accepted.** The old case passes only for a merge at level 6. A merge below that level stays a known issue, with no test of its own. |
+| `1017097d`: the model of measures keeps expired minutes' epochs | **Stricter.** It no longer takes those from the product, which now forgets their lists. The answers must still be equal. |
+| `a41c5e38`: a new leader's first homes | **Stricter.** It checks where a file goes, both while a holder is down and once another is gone. |
 | Fakes, the shapes of results, and Kafka's doubled `--topic` | **As strict.** |
 
 | New format | Beside 0.4.0 and 0.5.0 |
