@@ -9,4 +9,4 @@ If one of them was the coordinator, the other used to count as down, which held 
 
 **Cost.** Up to six calls for each log in a census. Status still doesn't show a cut between two followers of which neither coordinates.
 
-**Test.** `tests/simulator/fleet/test_cut_followers.py`.
+**Test.** `tests/simulator/fleet/test_cut_followers.py`. `tests/known_bugs/test_825_status_misses_cut_followers.py` is expected to fail.
