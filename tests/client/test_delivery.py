@@ -204,3 +204,13 @@ def test_requests_that_fail_together_double_the_backoff_once():
     backoff, sent_at = Backoff(), time.monotonic() - 1
     assert max(backoff.next_delay(0, sent_at) for _ in range(10)) <= FIRST_S
     assert FIRST_S <= backoff.next_delay(0, time.monotonic()) <= 2 * FIRST_S
+
+
+async def test_a_body_that_always_outlasts_the_gateways_wait_goes_in_pieces_and_in_order():
+    def verdict(each, _):
+        return "unconfirmed" if len(gateway.requests[-1]) > 10 else "rejected" if each["id"] == "e30" else "saved"
+
+    async with FakeGateway(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
+        delivery = await client.send(map(event, range(40)))
+    assert (delivery.saved, [each.index for each in delivery.rejected]) == (39, [30])
+    assert [name for body in gateway.requests if len(body) <= 10 for name in body] == [f"e{n}" for n in range(40)]

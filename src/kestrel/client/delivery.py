@@ -101,6 +101,8 @@ class Parcel:
         """Whether the last answer came at a deadline of its own asking. That is no refusal."""
         self.in_doubt = False
         """Whether an attempt may have written events without saying so. A later one may have rejected those."""
+        self._timed_out = False
+        """Whether the last answer left events unconfirmed."""
 
     @classmethod
     def of(cls, events: Sequence[bytes]) -> "Parcel":
@@ -110,19 +112,35 @@ class Parcel:
         return self.body.split(b"\n")[: len(self.indexes)]
 
     async def deliver(self, transport: Transport, timeout: float, patient: bool = False) -> Delivery:
-        """Tries until every event has its outcome, or none has gained one for `timeout` seconds."""
-        backoff = Backoff(timeout)
+        """Tries until every event has its outcome, or none has gained one for `timeout` seconds.
+
+        A body may take a leader longer than a gateway waits, as under a slow rule. It then goes in smaller pieces.
+        """
+        backoff, most, timeouts = Backoff(timeout), len(self.indexes), 0
         while self.indexes:
-            before = len(self.indexes)
-            await self.attempt(transport, patient)
-            if self.obstacle is None:
-                break
+            before, self._timed_out = len(self.indexes), False
+            await self._attempt_first(most, transport, patient)
             if len(self.indexes) < before:
-                backoff = Backoff(timeout)
-            if not await transport.pause(self.obstacle, backoff, self.retry_after):
+                backoff, timeouts = Backoff(timeout), 0
+            elif self._timed_out and (timeouts := timeouts + 1) > 1:
+                most = max(1, min(most, before) // 2)
+            if self.obstacle is None:
+                most += 1 + most // 4
+            elif not await transport.pause(self.obstacle, backoff, self.retry_after):
                 message = f"{len(self.indexes):,} events are not confirmed: {self.obstacle}"
                 raise Undelivered(message, self.unsent()) from self.obstacle
         return self.delivery
+
+    async def _attempt_first(self, count: int, transport: Transport, patient: bool) -> None:
+        if count >= len(self.indexes):
+            return await self.attempt(transport, patient)
+        events, indexes = self.unsent(), self.indexes
+        self.body, self.indexes = b"\n".join(events[:count]), indexes[:count]
+        try:
+            await self.attempt(transport, patient)
+        finally:
+            self.body = b"\n".join([*self.unsent(), *events[count:]])
+            self.indexes = [*self.indexes, *indexes[count:]]
 
     async def attempt(self, transport: Transport, patient: bool = False, hurried: bool = False) -> None:
         """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token.
@@ -162,7 +180,8 @@ class Parcel:
         if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
             raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
         self.answered, self.is_cut_short = True, bool(wait and outcomes.unconfirmed)
-        self.in_doubt |= bool(outcomes.unconfirmed)
+        self._timed_out = bool(outcomes.unconfirmed)
+        self.in_doubt |= self._timed_out
         if (outcomes.saved or outcomes.pending) and not (self.is_cut_short or request.in_doubt):
             transport.haste.note(time.monotonic() - began, is_complete=not again)
         events = self.unsent() if again or outcomes.rejected else []
