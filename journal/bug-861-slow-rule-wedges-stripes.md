@@ -25,7 +25,8 @@ than one entry. The worker that tries rules must stay able to fork, so it can't 
 had 28 s. A rule of 150 ms a call took 20 s for 100,000 events on two stripes, with no election.
 
 **Cost.** Under plugins, a home packs a large part again and writes more entries, and a stripe decodes its stretch once more and rests
-for up to a tenth of the time. What that costs a quick rule was not measured.
+for up to a tenth of the time. What that costs a quick rule was not measured. A rule with a fixed cost for each call is called more
+often: at 50 ms a call, another model's import took 17 s in place of 7.
 
 **What remains.** Reads without a cursor get 503 until the backlog is gathered. An entry that an earlier release wrote is folded
 whole. A node applies one group for each of its partitions in a turn, so many partitions with a backlog under a slow rule can
