@@ -5,7 +5,8 @@
 - **Cause:** a body took its leaders longer than a gateway waits. It was written, called unconfirmed, and sent again at the same size.
 - **Wrong guess:** that [bug 861's](bug-861-slow-rule-wedges-stripes.md) slices had caused it. With slices four times as large, and before that fix, the import stopped at the very same 164,707 events.
 - **Fix:** from the second such answer without progress, `import` and the client's `send` halve what they send at once. Each success adds a quarter again.
+- **What failed:** in the first version a dead partition's events filled every piece, so `send` gave up on a sound partition's too, as another model showed. A refusal now doubles the piece, and the last attempt has everything.
 - **Measured:** the finder's 400,000 events were counted after 85 s, in two runs of two. Live sends got 503 for much of that time, and one run had four elections.
 - **Not changed:** the queued sender and `consume` choose their bodies in other ways. They were not tried under such a rule.
 - **Cost:** after an outage, a body may take some tens of requests.
-- **Test:** the last in `tests/client/test_delivery.py`.
+- **Test:** the last two in `tests/client/test_delivery.py`.

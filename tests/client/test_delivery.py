@@ -214,3 +214,18 @@ async def test_a_body_that_always_outlasts_the_gateways_wait_goes_in_pieces_and_
         delivery = await client.send(map(event, range(40)))
     assert (delivery.saved, [each.index for each in delivery.rejected]) == (39, [30])
     assert [name for body in gateway.requests if len(body) <= 10 for name in body] == [f"e{n}" for n in range(40)]
+
+
+@pytest.mark.parametrize("of_dead", ["refused", "unconfirmed"])
+async def test_a_dead_partitions_events_do_not_fill_every_piece(of_dead):
+    def verdict(each, _):
+        return "unconfirmed" if len(gateway.requests) <= 3 else of_dead if int(each["id"][1:]) < 20 else "saved"
+
+    async def pause(*_):
+        return len(gateway.requests) < 10
+
+    async with FakeGateway(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
+        client.transport.pause = pause
+        with pytest.raises(Undelivered) as raised:
+            await client.send(map(event, range(40)))
+    assert len(raised.value.events) == 20

@@ -118,7 +118,7 @@ class Parcel:
         """
         backoff, most, timeouts = Backoff(timeout), len(self.indexes), 0
         while self.indexes:
-            before, self._timed_out = len(self.indexes), False
+            before, is_whole, self._timed_out = len(self.indexes), most >= len(self.indexes), False
             await self._attempt_first(most, transport, patient)
             if len(self.indexes) < before:
                 backoff, timeouts = Backoff(timeout), 0
@@ -126,7 +126,12 @@ class Parcel:
                 most = max(1, min(most, before) // 2)
             if self.obstacle is None:
                 most += 1 + most // 4
-            elif not await transport.pause(self.obstacle, backoff, self.retry_after):
+            elif await transport.pause(self.obstacle, backoff, self.retry_after):
+                # A dead partition's events stay in front, and must not keep the others from being sent.
+                most = most if self._timed_out else min(2 * most, before)
+            elif not is_whole:
+                most = before
+            else:
                 message = f"{len(self.indexes):,} events are not confirmed: {self.obstacle}"
                 raise Undelivered(message, self.unsent()) from self.obstacle
         return self.delivery
