@@ -15,3 +15,5 @@ keeps the id.
 **Cost.** None.
 
 **Test.** None: only the manual changed.
+
+Another model followed the advice with `auto.offset.reset=latest`, and the new group read nothing. The manual now says to remove that setting.

@@ -44,6 +44,8 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | | | `simulator/test_clocks.py` | A new test, which `9f55301d` mended |
 | | | `loading/test_kafka_losses.py` | It fails alone on that commit too, and passes on `2c3466b8`. |
 | | | `measures/test_history.py` | Its model read block lists from the timeline, which since `c8ff1dec` forgets those of expired minutes. |
+| `c93603a5` | Stopped after five minutes, for a newer commit | | |
+| `401647c6`, the first with spread partitions | Passed, in 25 minutes | | |
 
 ## Repeats
 

@@ -9,3 +9,16 @@ Those of overload, availability, stress, ageing, serving, operating, protocols, 
 | `wait_passes_one_way_cut` | Its set-up failed. It held in a second run, and on 0.5.0. | Not found |
 | `feed_skips_accepted_loss` | No verdict: windows stayed unreadable for 120 s. | In an earlier such run, the script had missed a block that was merged after it listed its files. This run's cluster was not examined. |
 | `wait_after_refusal_under_tls` | No verdict | It looks for a refusal that [no longer exists](bug-557-wait-after-a-refusal.md). |
+
+## All 180 scripts, on later commits
+
+Those 117 ran again on `2c3466b8`, and the other 63 on `5a7723db`. All had cores of their own, on a busy machine. 174 held.
+
+| Script | Result | Why |
+|---|---|---|
+| `etcd_down_and_one_node_restarts` | Failed | Bug 376 is open. |
+| `spike_leaves_cluster_stuck` | Failed in two runs of three | Its core saved 153,000 to 246,000 events/s, and 276,000 in one run of 0.5.0. [It needs about that much](bug-380-spike-on-a-slow-core.md), so it is still to be run on an idle machine. |
+| `wait_after_refusal_under_tls` | No verdict | As above |
+| `large_checkpoint_crashes_leaders` | No verdict | It waits for a large checkpoint, and [there are none](bug-542-a-large-checkpoint-crashed-leaders.md). |
+| `copy_put_back_stops_saving` | No verdict | It waits for a closing to miss a lost archive. By reading, [none does now](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
+| `k2_backup_replaced` | No verdict | It puts all folders back and waits for the cluster. By reading, [that is now noticed](bug-504-one-note-overruled.md), and needs `trust-disks`. |

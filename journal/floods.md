@@ -166,3 +166,18 @@ Earlier, bug 380's script was given only 50 s, and held in five runs of six. In 
 4. Under TLS the check's flood of connections spends its own core on handshakes, and so floods nobody.
 5. `serving/throttle.py` stays. It made nine in ten of seed 238's timely refusals of reads. The waits in the relay are still only assumed.
 6. In plain HTTP nothing bounds what refused bodies cost. That is the likely reason for the shares under 85%, and was not profiled.
+
+## The five seeds on `d41f456c`
+
+Each run had four cores of its own, on a machine with a load of 80 to 140. The first commands of 238 and 111 were not recorded, so theirs are rebuilt from their descriptions, with TLS, 200 s and 1,000 events/s.
+No run lost an event or gave a wrong answer.
+
+| Seed | Plain | With `--spread` |
+|---|---|---|
+| 11205 | Passed | **Failed:** 159 late refusals; stale and refusing while on one core |
+| 11301 | Passed | **Failed:** one late refusal; likewise |
+| 238, five nodes | Passed | **Failed:** one late refusal; likewise |
+| 111 | **Failed:** 11 of a flood's 211 requests had no answer | **Failed:** refusals for 19 s after a flood of reads |
+| 11201 | **Failed** for [bug 857](bug-857-idle-campaigns-kept-spend-stale.md), and passed with its fix | Passed |
+
+All but 857 have the symptoms of bugs 112, 113 and 461, which stay open. They were not traced again.
