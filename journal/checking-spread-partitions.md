@@ -30,6 +30,7 @@ All runs had `--etcd --spread`. Seeds 5 to 8 had 2 partitions and 1,000 events/s
 | 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed, but with a check that overlooked bug 753. That change to the check is reverted. |
 | 8, likewise | `hang-rule` and `disks-by-wait`, twice each | Passed |
 | 5, for 1,700 s on `49b1ed3f` | 25 | **Failed,** at a load of about 100. Verifying an invoice took 29 s at idle priority, so the final reads never ended. Five advertisers were stale for 30 s in `crash-beside-dead`, and status showed bug 877. |
+| The same on `401647c6` | 45 | **Failed** only in its final reads, for [bug 865](bug-865-verifying-takes-minutes.md). So 19 of 24 logs were checked. |
 
 ## The tests of real clusters
 
