@@ -40,7 +40,7 @@ def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_tur
         arrive(3)
 
     arrive(50)
-    log = SimpleNamespace(read=lambda position, most: entries[position // 10 :][: most >> 18])
+    log = SimpleNamespace(base=0, read=lambda position, most: entries[position // 10 :][: most >> 18])
     asyncio.run(rebuild.catch_up(Fold(Settings()), log, rest, lambda: False))
     assert state.fold is not None and turns[0] == 10
     assert turns.count(0) > len(turns) / 2, "it rested although it was gaining too little"

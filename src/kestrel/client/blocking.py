@@ -68,6 +68,11 @@ class _LoopThread:
         future = asyncio.run_coroutine_threadsafe(work, self.loop)
         try:
             return future.result()
+        except RuntimeError as error:
+            # Ctrl-C can land inside `threading.Condition.wait`, which then fails to release its lock.
+            if isinstance(error.__context__, KeyboardInterrupt):
+                raise error.__context__ from None
+            raise
         finally:
             future.cancel()  # Ctrl-C must not leave the work running.
 

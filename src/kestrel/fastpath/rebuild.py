@@ -92,6 +92,8 @@ class Rebuild:
             await rest(rows)
         slices = 1
         while position < state.position:
+            if log.base > state.position:  # A leader's checkpoint has replaced the log, and will replace this state.
+                return
             events, hurried, goal = 0, is_awaited(), state.position
             entries = log.read(position + 1, SLICE_BYTES * (HURRIED_SLICES if hurried else slices))
             for group in state.groups([entry for entry in entries if entry.last <= state.position]):
