@@ -47,8 +47,9 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `c93603a5` | Stopped after five minutes, for a newer commit | | |
 | `401647c6`, the first with spread partitions | Passed, in 25 minutes | | |
 | `49653c21` | Passed | | |
-| `ca4b40d1`, beside that run | 2 failed, **by chance** | `cli/test_commands.py` | [Bug 867](bug-867-ctrl-c-gave-a-traceback.md) |
+| `ca4b40d1`, beside that run | 3 failed, **by chance** | `cli/test_commands.py` | [Bug 867](bug-867-ctrl-c-gave-a-traceback.md) |
 | | | `gateway/test_rejections.py` | [Bug 866](bug-866-new-fold-read-a-replaced-log.md) |
+| | | `billing/test_overtaken_replay.py`, spread | [Bug 868](bug-868-set-up-races-on-a-spread-partition.md) |
 
 ## Repeats
 
