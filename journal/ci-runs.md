@@ -50,6 +50,8 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `ca4b40d1`, beside that run | 3 failed, **by chance** | `cli/test_commands.py` | [Bug 867](bug-867-ctrl-c-gave-a-traceback.md) |
 | | | `gateway/test_rejections.py` | [Bug 866](bug-866-new-fold-read-a-replaced-log.md) |
 | | | `billing/test_overtaken_replay.py`, spread | [Bug 868](bug-868-set-up-races-on-a-spread-partition.md) |
+| `6678d206` | Stopped at 99% of its first stage, without a failure | | |
+| `21721d37`, in CI itself | Passed, in 1,552 s | | |
 
 ## Repeats
 
