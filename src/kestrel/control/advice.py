@@ -48,6 +48,7 @@ def about_everything(
     now: float,
     no_coordinator: str,
     unused_zones: Mapping[int, Sequence[str]],
+    cut_links: Mapping[int, Sequence[tuple[str, str]]],
 ) -> list[Problem]:
     """Causes, then their symptoms, then notices. Within each, the gravest first."""
     others = _other_releases(roster)
@@ -61,6 +62,7 @@ def about_everything(
         *about_bucket([partition.bucket for partition in partitions]),
         *about_nodes(roster, states, view.voting(), now, awaited),
         *(_about_zones(log, zones) for log, zones in unused_zones.items()),
+        *_about_links(cut_links),
     ]
     for each in partitions:
         problems += about_partition(each, roster, others, stopped[each.partition], each.partition in view.layouts)
@@ -121,6 +123,17 @@ def _about_zones(log: int, unused: Sequence[str]) -> Problem:
     what = f"has no replica in zone {names}, and more than one in another"
     action = "Stop no zone until one has moved. That needs a node there that isn't slow, nearly full or just restarted."
     return Problem("warning", name_of(log), what, action, kind=what)
+
+
+def _about_links(cut_links: Mapping[int, Sequence[tuple[str, str]]]) -> Iterator[Problem]:
+    """One entry for each caller, however many logs depend on its links."""
+    unreached: dict[str, set[str]] = defaultdict(set)
+    for links in cut_links.values():
+        for caller, other in links:
+            unreached[caller].add(other)
+    for caller, others in sorted(unreached.items()):
+        what = f"can't reach {_some(sorted(others))}, so a log that they follow may stop if its leader fails"
+        yield Problem("warning", f"node {caller}", what, "Mend the network between them, and stop no node meanwhile.")
 
 
 def about_quorum(quorum: Quorum) -> Problem:

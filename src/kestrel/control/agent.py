@@ -23,6 +23,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control import election
 from kestrel.control.coordinator import WITHOUT_STORE_S, Coordinator
 from kestrel.control.diagnosis import describe
+from kestrel.control.follower_links import FollowerLinks
 from kestrel.control.messages import (
     AskCheckIn,
     AskCoordinatorsCheckIn,
@@ -105,6 +106,7 @@ class Control:
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
         self._speed = Speedometer()
+        self._follower_links = FollowerLinks(node.view, node.network)
         self._coordinator_term = 0
         self._missed = 0
         self._voters: list[object] = []
@@ -145,6 +147,7 @@ class Control:
             tasks.create_task(self._follow_deputies())
             tasks.create_task(self._report_through_others())
             tasks.create_task(self._ask_deputies_about_store())
+            tasks.create_task(self._follower_links.run())
             await self._keep_in_touch()
 
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
@@ -343,6 +346,7 @@ class Control:
             view.revocations,
             self._untold,
             self.is_cut_from_store,
+            self._follower_links.unreached,
         )
 
     async def _try_store(self, _: TryStore) -> str:

@@ -12,6 +12,7 @@ from kestrel.cluster.layouts import Layout
 from kestrel.cluster.reports import PartitionReport
 from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
+from kestrel.control.follower_links import cut_links
 from kestrel.control.messages import AskStatus
 from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import (
@@ -40,14 +41,16 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
     routes = [route for _, route in sorted(view.open_routes().items())]
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
     logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
-    unused_zones = _unused_zones(roster, [route for route in routes if logs[route.partition].leader])
-    logs |= {number: replace(logs[number], state="degraded") for number in unused_zones}
+    working = [route for route in routes if logs[route.partition].leader]
+    unused_zones = _unused_zones(roster, working)
+    cuts = {route.partition: links for route in working if (links := cut_links(roster, route))}
+    logs |= {number: replace(logs[number], state="degraded") for number in (*unused_zones, *cuts)}
     logs |= _waiting_planned_stripes(view, roster, logs)
     partitions = [
         _with_stripes(home, view.layout(number), logs) for number, home in logs.items() if not is_stripe(number)
     ]
     states = {name: _node_state(record, name in request.emptied) for name, record in roster.records.items()}
-    problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator, unused_zones)
+    problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator, unused_zones, cuts)
     served = [each for each in partitions if each.leader and all(log.leader for log in each.stripes + each.retiring)]
     led = [each for each in partitions if each.leader]
     exact = [each.exact_until for each in partitions if each.exact_until]

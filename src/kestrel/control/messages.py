@@ -27,6 +27,8 @@ class CheckIn(Struct, frozen=True, gc=False):
     """Those that the coordinator's last answer lacked."""
     is_cut_from_store: Annotated[bool, levels.NEW] = False
     """It has lacked the metadata store for a while, and the coordinator has not."""
+    unreached: Annotated[tuple[str, ...], levels.NEW] = ()
+    """The nodes that follow a log with it, and have not answered it for a while."""
 
 
 class CheckedIn(Struct, frozen=True, gc=False):

@@ -39,6 +39,8 @@ class Record:
     interval_s: float = 0.0
     check_in: CheckIn | None = None
     liveness: Liveness = Liveness.UNKNOWN
+    up_since: float = float("inf")
+    """It has checked in without a gap or a restart since then."""
     failures: int = 0
     failed_at: float = float("-inf")
     suspect_until: float = float("-inf")
@@ -99,8 +101,9 @@ class Roster:
             record.namesake, record.namesake_until = check_in.address, now + _MISSED_CHECK_INS * interval_s
             return
         if record.check_in is None:
-            self.last_arrival = now
+            self.last_arrival = record.up_since = now
         elif record.check_in.run != check_in.run or record.liveness != Liveness.UP:
+            record.up_since = now
             if record.check_in.leaving:  # An orderly stop is no failure, however often an operator repeats it.
                 record.suspect_until = max(record.suspect_until, now + PROBATION_S)
             else:
@@ -114,7 +117,9 @@ class Roster:
     def with_relayed(self, now: float) -> "Roster":
         """For status, a copy in which nodes that report through others are up. Plans still move work off those."""
         revived = {
-            name: replace(record, check_in=record.relayed, heard_at=record.relayed_at, liveness=Liveness.UP)
+            name: replace(
+                record, check_in=record.relayed, heard_at=record.relayed_at, liveness=Liveness.UP, up_since=now
+            )
             for name, record in self.records.items()
             if record.liveness in (Liveness.DOWN, Liveness.GONE) and now < record.relayed_until
         }
