@@ -26,8 +26,6 @@ ONLY_THE_FIRST = "test_one_unavailable_partition_leaves_gateways_ready"
 
 def pytest_collection_modifyitems(items):
     for test in items:
-        if "that_a_block_owes_beside_a_staged_replay" in test.nodeid:
-            test.add_marker(pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 868: its set-up races"))
         for part, reason in EXCUSED.items():
             if part in test.nodeid:
                 test.add_marker(pytest.mark.skip(reason=reason))

@@ -31,6 +31,23 @@ async def held(node, task, lane="replay"):
 staging.run_task = held
 """
 """A plugin under which a replay's tasks last for as long as a file exists."""
+LATE_RULES = """
+from pathlib import Path
+
+from kestrel.epochs import following
+
+hold_lists, gate = following._hold_lists, Path(os.environ["HOLD"]).with_name("minute")
+
+
+async def after_closing(node, partition, epoch):
+    while epoch.number == 3 and partition.timeline.closed_until <= int(gate.read_text()):
+        await asyncio.sleep(0.05)
+    await hold_lists(node, partition, epoch)
+
+
+following._hold_lists = after_closing
+"""
+"""Epoch 3 then comes into force only once the minute that a file names has closed."""
 
 
 def install(plugin, folder, monkeypatch):
@@ -95,7 +112,7 @@ def test_activation_is_refused_once_the_cut_has_waited_in_vain(start_cluster, tm
 
 
 def test_a_cut_waits_for_the_recount_that_a_block_owes_beside_a_staged_replay(start_cluster, tmp_path, monkeypatch):
-    hold = install(HOLD.replace("while os", "while task.epoch.number == 3 and os"), tmp_path, monkeypatch)
+    hold = install(HOLD.replace("while os", "while task.epoch.number == 3 and os") + LATE_RULES, tmp_path, monkeypatch)
     (clock := Clock(tmp_path / "clock")).set(-5 * story.DAY)
     clock.env["PYTHONPATH"] += f":{tmp_path}"
     with monkeypatch.context() as before:
@@ -103,6 +120,7 @@ def test_a_cut_waits_for_the_recount_that_a_block_owes_beside_a_staged_replay(st
             before.setenv(name, value)
         cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--ahead", "3m")
     minute = (time.time_ns() // 10**6 - 5 * story.DAY) // MINUTE * MINUTE + 2 * MINUTE
+    hold.with_name("minute").write_text(str(minute // MINUTE))
     ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
     save(cluster, [*clicks(5, minute), *clicks(10, minute, publisher="bot")])
     staged = order(cluster, "staged", rules={"custom": {"none": {}}}, replay_from=minute - story.DAY, activate=False)
