@@ -5,6 +5,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -25,6 +26,8 @@ from kestrel.timeline.files import FileRef
 
 SAMPLE_EVENTS = 2000
 """The size that each sample aims for. A recount of up to eight times as many events is checked whole."""
+JOINED_EVENTS = 64_000
+"""Neighbouring stretches that are checked whole are read together, up to this many events."""
 EVENTS_FOR_A_SAMPLE = 20_000_000
 """Once an audit has a sample of each kind, it takes another for about this many events."""
 WINDOW_EVENTS = 250_000
@@ -57,27 +60,24 @@ def checked_recount(
     epoch: Epoch,
     through: int,
     covered: Coverage = frozenset(),
+    cuts: Sequence[int] = (),
 ) -> Recount:
-    """The blocks among the files say which windows were amended."""
+    """The blocks among the files say which windows were amended.
+
+    `cuts` are ascending minutes. Each stretch between them gets the samples that a recount of its own would.
+    """
     rows = recount(store, settings, files, advertiser, start, end, epoch, through)
     counts = _events_of_campaigns(rows)
-    whole, widest, events = Sample(start, end, advertiser), _widest(files), int(counts.values.sum())
-    samples = {"all": whole}
-    if events > 8 * SAMPLE_EVENTS or end - start > widest:
-        seeds = {
-            "any": _any_window(counts, range(len(counts))),
-            "invalid clicks": _any_window(counts, counts.values[-1].nonzero()[0]),  # The cap may have decided these.
-            "amended": _amended(store, files, whole, epoch),
-        }
-        samples = {
-            kind: sample
-            for kind, windows in seeds.items()
-            if (epoch.number, kind) not in covered or random.random() < events / EVENTS_FOR_A_SAMPLE
-            for window in windows
-            for sample in _around(counts, whole, *window, widest // 2)
-        }
+    wholes, samples, kinds = list[Sample](), set[Sample](), set[str]()
+    for minutes in pairwise([start, *(cut for cut in cuts if start < cut < end), end]):
+        near = [file for file in files if file.overlaps(*settings.dedup_reach(*minutes))] if cuts else files
+        chosen = _choose(store, near, counts.during(*minutes), Sample(*minutes, advertiser), epoch, covered)
+        if "all" in chosen:
+            wholes.append(chosen.pop("all"))
+        samples.update(chosen.values())
+        kinds.update(chosen)
     sampled: dict[Window, int] = {}
-    for sample in set(samples.values()):
+    for sample in *_joined(wholes, counts), *samples:
         for view, figures in recount_plainly(store, files, settings.dedup_minutes, sample, epoch, through).items():
             plain = {
                 _respelt(window) if view else window: msgspec.convert(each, Tally) for window, each in figures.items()
@@ -92,7 +92,39 @@ def checked_recount(
                     if file.kind == "archive" and file.first <= through and file.overlaps(sample.start, sample.end):
                         store.verify(file)
                 rows = Series.merge([rows.take(np.delete(np.arange(len(rows)), inside)), _series(plain, view)], np.add)
-    return Recount(rows, sum(sampled.values()), frozenset((epoch.number, kind) for kind in samples if kind != "all"))
+    return Recount(rows, sum(sampled.values()), frozenset((epoch.number, kind) for kind in kinds))
+
+
+def _choose(
+    store: FileStore, files: Sequence[FileRef], counts: Series, whole: Sample, epoch: Epoch, covered: Coverage
+) -> dict[str, Sample]:
+    """Samples by their kind."""
+    widest, events = _widest(files), int(counts.values.sum())
+    if events <= 8 * SAMPLE_EVENTS and whole.end - whole.start <= widest:
+        return {"all": whole}
+    seeds = {
+        "any": _any_window(counts, range(len(counts))),
+        "invalid clicks": _any_window(counts, counts.values[-1].nonzero()[0]),  # The cap may have decided these.
+        "amended": _amended(store, files, whole, epoch),
+    }
+    return {
+        kind: sample
+        for kind, windows in seeds.items()
+        if (epoch.number, kind) not in covered or random.random() < events / EVENTS_FOR_A_SAMPLE
+        for window in windows
+        for sample in _around(counts, whole, *window, widest // 2)
+    }
+
+
+def _joined(wholes: Sequence[Sample], counts: Series) -> list[Sample]:
+    joined = list(wholes[:1])
+    for sample in wholes[1:]:
+        last = joined[-1]
+        if last.end == sample.start and counts.during(last.start, sample.end).values.sum() <= JOINED_EVENTS:
+            joined[-1] = last._replace(end=sample.end)
+        else:
+            joined.append(sample)
+    return joined
 
 
 def _events_of_campaigns(rows: Series) -> Series:

@@ -35,8 +35,9 @@ from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.windows import check_raw
+from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.patience import await_deferred
-from kestrel.slowpath.replay import plan_slowly
+from kestrel.slowpath.replay import plan_slowly, survey
 from kestrel.timeline.records import Book
 from kestrel.times import format_minute
 from kestrel.topics import topic
@@ -234,15 +235,11 @@ class Clerk:
 
     async def verify(self, request: Verify) -> Document:
         partition = await source.confirmed(self._node, request.partition)
-        advertiser, recounts = await self._owner_of(partition, request.invoice), {}
-        for basis in await self._read(partition, advertiser, verifying.read_bases, request.invoice):
-            try:
-                recounts[basis.period] = await self._recount(partition, advertiser, basis)
-            except Expired:
-                if basis.is_own:
-                    raise Expired(
-                        "the invoice's raw records have expired, so it can be shown but not verified"
-                    ) from None
+        advertiser, recounts = await self._owner_of(partition, request.invoice), dict[Period, bytes]()
+        bases = await self._read(partition, advertiser, verifying.read_bases, request.invoice)
+        archives = await survey(partition.timeline, 0, END_OF_TIME)
+        for run in verifying.neighbours(bases, archives, partition.timeline.archived):
+            recounts |= await self._recount_unexpired(partition, advertiser, run)
         job = verifying.write_verdict, request.partition, request.invoice, recounts
         return await self._answer(partition, advertiser, *job)
 
@@ -303,6 +300,23 @@ class Clerk:
             self._outbox.check_room(advertiser)
             return self._outbox.offer(advertiser, await self._read(partition, advertiser, job, *arguments))
 
+    async def _recount_unexpired(
+        self, partition: Partition, advertiser: str, run: list[verifying.Basis]
+    ) -> dict[Period, bytes]:
+        try:
+            total = await self._recount(partition, advertiser, verifying.join(run))
+        except Expired:
+            if run[0].is_own:
+                raise Expired("the invoice's raw records have expired, so it can be shown but not verified") from None
+            if not (half := len(run) // 2):
+                return {}
+            earlier = await self._recount_unexpired(partition, advertiser, run[:half])
+            return earlier | await self._recount_unexpired(partition, advertiser, run[half:])
+        if len(run) == 1:
+            return {run[0].period: total}
+        async with self._node.workers.turn("audit", advertiser):
+            return await self._node.workers.read("audit", verifying.split_recount, total, [each.period for each in run])
+
     async def _recount(self, partition: Partition, advertiser: str, basis: verifying.Basis) -> bytes:
         async def add(minutes: Period, epoch: int, so_far: bytes) -> bytes:
             await await_deferred(partition)
@@ -317,6 +331,7 @@ class Clerk:
                 return await read_files(self._node, partition, "audit", read, verifying.add_recount, job, so_far)
 
         check_raw(partition.timeline, basis.period[0])
+        partition.timeline.check_whole(*basis.period)
         total = verifying.NOTHING_COUNTED
         for start, end, epoch in basis.epochs:
             for minutes in await plan_slowly(partition.timeline, [(start, end)]):

@@ -1,6 +1,6 @@
 """The jobs that check an invoice against its raw records. Counts pass between them encoded, so no loop decodes any."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -14,14 +14,17 @@ from kestrel.billing.tariff import read_tariff
 from kestrel.billing.usage import Parts, Usage
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.settings import Settings
+from kestrel.slowpath.replay import Extents, records_until
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
 NOTHING_COUNTED = encode({})
+JOINED_RECORDS = 500_000
+"""Periods are recounted together only while they hold about this many records of all advertisers, or fewer."""
 
 
 class Basis(Struct, frozen=True):
-    """What it takes to recount one of an invoice's charges."""
+    """What it takes to recount one of an invoice's charges, or several whose periods follow each other."""
 
     period: Period
     is_own: bool
@@ -29,6 +32,8 @@ class Basis(Struct, frozen=True):
     position: int
     starts: list[int]
     """The first minutes of the period's parts."""
+    cuts: tuple[int, ...] = ()
+    """Where one charge ends and the next begins."""
 
 
 class Recount(Struct, frozen=True):
@@ -52,9 +57,39 @@ def read_bases(store: FileStore, books: View, name: str) -> list[Basis]:
     ]
 
 
+def neighbours(bases: Sequence[Basis], archives: Extents, through: int) -> list[list[Basis]]:
+    """The charges to recount together. Short periods lie in the same files, and each would read them all again.
+
+    The invoice's own period comes first, and alone.
+    """
+    minutes, totals = records_until(archives, 0, through) if len(archives) else (np.zeros(1), np.zeros(1))
+
+    def goes_on(run: list[Basis], basis: Basis) -> bool:
+        before, after = np.interp([run[0].period[0], basis.period[1]], minutes, totals).tolist()
+        return not run[0].is_own and run[-1].period[1] == basis.period[0] and after - before <= JOINED_RECORDS
+
+    runs: list[list[Basis]] = []
+    for basis in sorted(bases, key=lambda basis: (not basis.is_own, basis.period)):
+        if runs and goes_on(runs[-1], basis):
+            runs[-1].append(basis)
+        else:
+            runs.append([basis])
+    return runs
+
+
+def join(run: Sequence[Basis]) -> Basis:
+    epochs: list[tuple[int, int, int]] = []
+    for start, end, number in (each for basis in run for each in basis.epochs):
+        goes_on = epochs and epochs[-1][1:] == (start, number)
+        epochs.append((epochs.pop()[0] if goes_on else start, end, number))
+    period, cuts = (run[0].period[0], run[-1].period[1]), tuple(basis.period[0] for basis in run[1:])
+    starts = [start for basis in run for start in basis.starts]
+    return Basis(period, run[0].is_own, tuple(epochs), run[0].position, starts, cuts)
+
+
 def add_recount(store: FileStore, job: Recount, so_far: bytes) -> bytes:
     total, epoch = decode(so_far, Parts), read_pinned(store, job.shared, job.epoch, job.exempt)
-    scope = job.advertiser, *job.minutes, epoch, job.basis.position, job.basis.starts
+    scope = job.advertiser, *job.minutes, epoch, job.basis.position, job.basis.starts, job.basis.cuts
     ledger.add_to(total, recount_billable(store, job.settings, job.files, *scope))
     return encode(total)
 
@@ -69,14 +104,21 @@ def recount_billable(
     epoch: Epoch,
     through: int,
     starts: list[int],
+    cuts: Sequence[int] = (),
 ) -> dict[int, Billable]:
     """`starts` holds the first minutes of the period's parts, by which the result is keyed."""
-    counts = checked_recount(store, settings, files, advertiser, start, end, epoch.without_views(), through).counts
+    scope = advertiser, start, end, epoch.without_views(), through
+    counts = checked_recount(store, settings, files, *scope, cuts=cuts).counts
     in_parts = counts.at(np.array(starts).take(np.searchsorted(starts, counts.minute, "right") - 1))
     parts: Parts = {}
     for (_, campaign, first), tally in in_parts.collapse(np.add).tallies().items():
         parts.setdefault(first, {})[campaign] = Usage.of(tally)
     return dict(parts)
+
+
+def split_recount(store: FileStore, total: bytes, periods: Sequence[Period]) -> dict[Period, bytes]:
+    parts = decode(total, Parts).items()
+    return {(start, end): encode({at: part for at, part in parts if start <= at < end}) for start, end in periods}
 
 
 def write_verdict(
