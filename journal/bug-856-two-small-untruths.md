@@ -5,4 +5,4 @@
 - **Cause:** [bug 531](bug-531-a-block-showed-no-money.md) was fixed only on the page. The view's table spoke of events, and knew only keys.
 - **Fix:** the command prints the changes whenever an advertiser is affected. The table says that it lists no keys.
 - **Cost:** none.
-- **Test:** `tests/cli/test_preview.py`. The table's sentence has none.
+- **Test:** `tests/cli/test_preview.py`. The table's sentence is in `tests/dashboard/test_types_and_views.py`.

@@ -97,6 +97,14 @@ def test_a_view_is_live_also_on_a_phone(cluster, dashboard):
     assert fits_the_screen(page)
 
 
+def test_a_view_whose_minutes_all_overflowed_does_not_deny_its_events(cluster, dashboard):
+    batch = events(10_001, "crowded", time=minutes_ago(20))
+    save(cluster, [each | {"country": str(number)} for number, each in enumerate(batch)])
+    page = dashboard(cluster, "crowded").page
+    expect(page.locator("#view-coverage")).to_contain_text("Some minutes had too many keys")
+    expect(page.locator("#view-keys .empty")).to_have_text("This view lists no keys in this range.")
+
+
 def test_operators_see_which_sums_and_views_an_epoch_added(cluster, visit):
     epochs = visit(cluster, "/admin", token=cluster.admin_token).locator("#replays")
     expect(epochs).to_contain_text("sum of conversion: none → revenue")

@@ -2,6 +2,9 @@
 
 import pytest
 
+from kestrel.cluster.reports import Offload, Shortfall
+from kestrel.node.report import describe
+from kestrel.timeline.stripes import is_stripe
 from tests.simulator.lost_files import lose
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import soon
@@ -48,5 +51,18 @@ def test_the_counts_return_with_the_archive():
         put_back()
         await soon(lambda: not scene.timeline.absent, 300)
         assert await shows_both_events(scene)
+
+    simulate(SEED, story)
+
+
+def test_only_the_home_reports_the_absence():
+    async def story(world):
+        def led():
+            return [log for process in world.processes.values() for log in process.partitions.values() if log.leading]
+
+        scene, _ = await close_without_the_archive(world, 1)
+        await soon(lambda: any(is_stripe(log.number) and log.timeline.absent for log in led()))
+        advising = [log.number for log in led() if "accept-loss" in str(describe(log, Shortfall(), Offload()).alarms)]
+        assert advising == [scene.number]
 
     simulate(SEED, story)

@@ -10,23 +10,24 @@ from kestrel import limits
 from kestrel.counting.custom import BoundRule
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.screening import CALL_EVENTS
-from kestrel.fastpath.state import State
+from kestrel.fastpath.state import Recount, State
 from kestrel.log import timing
 from kestrel.partition.submit import Outcome
 from kestrel.settings import MINUTE_MS
 from kestrel.stripes import rules
 from tests.simulator import custom_rule
+from tests.simulator.analyst import BY_PUBLISHER
 from tests.simulator.disasters import kill_all, restart_on
 from tests.simulator.faults import DAY_MS
 from tests.simulator.loop import OWNER, VirtualLoop
 from tests.simulator.run import simulate
-from tests.simulator.test_hard_times import order, soon
+from tests.simulator.test_hard_times import jobs_go_through, order, soon
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 
 EVENTS, SCALE = 360, 16
 """Each event stands for that many."""
-ON_THE_LOOP = rules.Rules.count.__code__, State.count.__code__
+ON_THE_LOOP = rules.Rules.count.__code__, State.count.__code__, Recount.add.__code__
 
 
 @pytest.fixture
@@ -79,6 +80,33 @@ def test_a_backlog_is_counted_with_breaks_and_so_it_is_after_a_restart(held_s, s
 
     simulate(SEED, story)
     assert max(held_s.values()) < timing.SILENCE / 2
+
+
+def test_a_recount_under_an_own_identity_takes_breaks_between_entries(held_s):
+    recounts, sent = asyncio.Event(), asyncio.Event()
+
+    async def held(process, lane, function):
+        if lane == "recount":
+            recounts.set()
+            await sent.wait()
+
+    async def story(world):
+        scene, batch = SpreadScene(world), CALL_EVENTS // SCALE
+        await scene.spread(0)
+        event = scene.event("", world.true_ms()) | {"user_agent": "human"}
+        events = [event | {"id": str(number), "publisher": str(number)} for number in range(EVENTS)]
+        await scene.sender.send(events[:1])
+        await scene.leader.spawn(scene.leader.partitions[scene.number].archive_all_written())
+        order(world, Epoch(2, Rules(custom={custom_rule.NAME: {}}), definition=BY_PUBLISHER), activated=True)
+        await soon(recounts.is_set, 20)
+        for at in range(1, EVENTS, batch):
+            await scene.sender.send(events[at : at + batch])
+        sent.set()
+        await soon(lambda: scene.timeline.in_force.number == 2, 20)
+
+    with jobs_go_through(held):
+        simulate(SEED, story)
+    assert max(held_s.values()) < timing.SILENCE / 2 < held_s.total()
 
 
 @pytest.mark.parametrize("late", [[5, 200], [EVENTS - 1]])
