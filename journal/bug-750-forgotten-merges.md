@@ -48,4 +48,4 @@ The first left four cases. Three had one cause: a merged file didn't say where i
 - An archive of the same share, minutes and positions has been given up.
 - The last three cases above, if the merge was made below level 6.
 
-`tests/known_bugs/test_750_scattered_archive_with_expired_records.py` shows the first.
+`tests/known_bugs/test_750_scattered_archive_with_expired_records.py` shows the first, and `test_750_merge_before_the_upgrade_is_finished.py` the last, for expired records.

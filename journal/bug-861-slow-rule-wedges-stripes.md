@@ -33,3 +33,4 @@ whole. A node applies one group for each of its partitions in a turn, so many pa
 still cause takeovers.
 
 **Test.** `tests/simulator/test_slow_rules.py`. Without the fix, three of its cases held the loop for about 0.5 s.
+Its case of a recount fails without that break.

@@ -17,3 +17,4 @@ the stripes, which report their late copy of the home's absences.
 **Cost.** A fetch a second for files that are still absent, as when the duty is idle.
 
 **Test.** `tests/slowpath/test_put_back_during_a_recount.py`. The history run was not repeated.
+The last test of `tests/simulator/test_lost_archive_of_a_stripe.py` fails if stripes report absences.

@@ -22,3 +22,19 @@ Those 117 ran again on `2c3466b8`, and the other 63 on `5a7723db`. All had cores
 | `large_checkpoint_crashes_leaders` | No verdict | It waits for a large checkpoint, and [there are none](bug-542-a-large-checkpoint-crashed-leaders.md). |
 | `copy_put_back_stops_saving` | No verdict | It waits for a closing to miss a lost archive. By reading, [none does now](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
 | `k2_backup_replaced` | No verdict | It puts all folders back and waits for the cluster. By reading, [that is now noticed](bug-504-one-note-overruled.md), and needs `trust-disks`. |
+
+## The four without a verdict, on `21721d37`
+
+Their set-ups were adapted, and their checks left alone.
+
+| Script | Set-up | Result | The repository's test |
+|---|---|---|---|
+| `wait_after_refusal_under_tls` | Also takes a refusal that ends the connection | Held twice. The next answer took at most 50 ms, or 68 ms with its handshake. It fails on 0.5.0. | `gateway/test_bulk.py` requires that the connection ends. It doesn't time the next one. |
+| `large_checkpoint_crashes_leaders` | Doesn't wait for a large checkpoint | Held twice. No node ended, and the third rejoined in 5 and 17 s. | Both `test_many_rows.py` and `net/test_rpc.py` cover the causes, at a smaller size. |
+| `k2_backup_replaced` | Deletes the machines' notes, as a reboot would | Held once. The backup was refused, and its archives stayed. | `backup/test_updates.py` is stricter: it compares the folder's contents. |
+| `copy_put_back_stops_saving` | Restarts all nodes, so that the windows lack their counts | Held once, with no wait. With the fix taken out, nothing was saved for 90 s. | **Less strict.** `storage/test_files.py` checks the fetch, and not that saving goes on. |
+
+**What failed.** At first the last script only waited until the closing was past. That held, and failed on 0.5.0. But a like story passes in the simulator with the fix taken out, so it proves little today.
+
+**A lead.** A stricter test in the simulated fleet restarted only the archive's holders, and failed with the fix in place. The copies spread, but two sends stayed unsaved for 90 s, and status named no problem.
+They got `not_leader`. The cause was not found, and may lie in the simulated sender. That test was not added.

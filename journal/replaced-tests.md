@@ -95,7 +95,7 @@ It found one new retry and one lost case, and mended both.
 | `65ab08f6`: one test spreads only its first partition | **Accepted.** It needs the second to go on, and that one's stripes could lie on the paused nodes. |
 | Bug 564: the tests of `may_miss_changes` | **Stricter.** The same faults now check the verdict itself. They lengthen `ASK_S`, and so don't check that time. |
 | Bugs 751, 753, 754 and 761: moved, without their marks | **As strict or stricter.** A home that goes back past a resize must now keep 7 events in place of 4, while the logs last. |
-| Bug 750: narrowed | **Accepted.** The old case passes only for a merge at level 6. A merge below that level stays a known issue, with no test of its own. |
+| Bug 750: narrowed | **Accepted.** The old case passes only for a merge at level 6. A merge below that level stays a known issue, and has since got a test of its own. |
 | `1017097d`: the model of measures keeps expired minutes' epochs | **Stricter.** It no longer takes those from the product, which now forgets their lists. The answers must still be equal. |
 | `a41c5e38`: a new leader's first homes | **Stricter.** It checks where a file goes, both while a holder is down and once another is gone. |
 | Fakes, the shapes of results, and Kafka's doubled `--topic` | **As strict.** |
@@ -107,3 +107,13 @@ It found one new retry and one lost case, and mended both.
 | The floor in a stripe's rules | 0.5.0 never reads it. |
 
 That comes from reading both releases' code. `tests/upgrade/test_shapes.py` and `test_simulated.py` passed too.
+
+## From `c93603a5` to `21721d37`
+
+A model that wrote none of the changes read each one. No limit, load or seed was eased, and nothing under `checks/` changed.
+
+| Change | Verdict |
+|---|---|
+| `6678d206`: the fake log in `test_overload_spares_others.py` gains `base=0` | **As strict.** The product now reads that field. At 0 it never gives the fold up, and the assertions are the same. |
+| `test_delivery.py`, `test_arrivals.py`, `test_placement.py` and `test_cut_from_the_store.py` | **Stricter.** They only gain tests. |
+| `21721d37`: the mark of bug 868 in `tests/spread.py` | Not judged here |
