@@ -1,6 +1,9 @@
 """A standby folds several entries in a row, and has caught up before it may have to take over."""
 
 import asyncio
+from functools import partial
+
+import pytest
 
 from kestrel.log import timing
 from tests.simulator.run import simulate
@@ -27,3 +30,28 @@ def test_a_standby_lets_entries_gather_until_its_leader_falls_silent():
         world.loop.resume(leader)
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_follower_stays_warm_while_a_paused_standby_takes_its_place_again(seed):
+    async def slowly(warm_up, partition):
+        await asyncio.sleep(1)
+        await warm_up(partition)
+
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("first")
+        await asyncio.sleep(5)
+        others = (each.partitions.get(scene.number) for each in world.processes.values() if each is not scene.leader)
+        third, standby = sorted(filter(None, others), key=lambda partition: partition.replica.warm)
+        for node in third.node, standby.node:
+            node.warm_up = partial(slowly, node.warm_up)
+        standby.node.paused = True
+        await asyncio.sleep(5)
+        world.loop.resume(standby.node)
+        for _ in range(500):
+            assert standby.fold or third.fold
+            await asyncio.sleep(0.01)
+        assert standby.fold and not third.fold
+
+    simulate(seed, story)

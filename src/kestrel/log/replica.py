@@ -393,6 +393,8 @@ class Replica:
             self._yield_to_takeover(now, progress=message.reach > log.last or not self.fenced)
             self.fence()
         elif not message.stalled:
+            if self.should_fold and self.node not in message.standbys:
+                self.warm = False  # The answer leaves before the fold is dropped, and the leader would rely on it.
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
             self._leaders_grace_s, self.witness = message.grace_s, None
             self._note_seen(message.seen_synced, now)
