@@ -39,7 +39,7 @@ class Reader:
 class Site(Reader, Sessions):
     """Stands for a serving process's surroundings, and for the node that leads. All its partitions share one state."""
 
-    name, closed = "leader", ""
+    name, closed, lost_until = "leader", "", 0
 
     def __init__(self, world: World) -> None:
         Reader.__init__(self)

@@ -25,6 +25,8 @@ def test_an_age_holds_for_as_long_as_its_answer_may_be_sent(true_ms):
 class FarLeader:
     """A spread partition's leader and a gateway, with the same distance between any two nodes."""
 
+    lost_until = 0
+
     def __init__(self, trip_s):
         self.trip_s, self.rounds, self.view = trip_s, Rounds(), SimpleNamespace(distances=Distances())
         self.view.distances.hear("far", trip_s, 0)

@@ -26,7 +26,7 @@ from tests.serving.world import HISTORY, START, World
 class Leader:
     """Stands for a node and its one partition. `before_job` runs between a read's snapshot and its job."""
 
-    closed = ""
+    closed, lost_until = "", 0
 
     def __init__(self, world: World, before_job: Callable[[], None]) -> None:
         self.state, self.timeline, self.fold = world.state, world.timeline, world.fold

@@ -1,15 +1,18 @@
 """`trust-disks` takes a home back in time. Its stripes keep all that they hold, and no other loss is silent."""
 
 import asyncio
+import contextlib
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict, Unavailable
+from kestrel.errors import Conflict, NotLeader, Unavailable
 from kestrel.partition.submit import Archived, Outcome
+from kestrel.serving import source
 from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
+from kestrel.stripes.resizing import Resizer
 from tests.simulator import going_back, settings
 from tests.simulator.checking import Broken
 from tests.simulator.clients import Reader, log_of
@@ -95,6 +98,44 @@ def test_the_loss_waits_for_an_operator_and_its_cursors_and_receipts_get_errors(
             await run(gatherer)
 
         return patch.object(Gatherer, "run", later)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+@pytest.mark.parametrize("stripes_before", [0, 1])
+def test_no_answer_passes_over_the_events_of_forgotten_stripes(stripes_before, is_confirmed):
+    async def story(world):
+        scene, work = SpreadScene(world), Resizer.work
+
+        async def slowly(*arguments):
+            await asyncio.sleep(0.5)
+            return await work(*arguments)
+
+        async def claims_to_be_whole():
+            with contextlib.suppress(NotLeader, Unavailable):
+                if is_confirmed:
+                    return bool(await source.confirmed(scene.leader, scene.number))
+                return source.watermark(scene.leader.partitions[scene.number]).as_of > saved_at
+            return False
+
+        keep_the_window_open(world)
+        await scene.spread(stripes_before)
+        await asyncio.sleep(1)
+        old = images_of(world, scene.number)
+        await scene.spread(2)
+        forgotten = [each.number for each in scene.timeline.spread.stripes]
+        await asyncio.sleep(2)
+        await scene.send(*"abcd")
+        saved_at = world.true_ms()
+        with patch.object(Resizer, "work", slowly):
+            await going_back.go_back(world, scene.number, old, restarts_nodes=False)
+            async with asyncio.timeout(20):
+                while not (scene._is_led() and await claims_to_be_whole()):
+                    await asyncio.sleep(0.001)
+        assert [each.number for each in scene.timeline.spread.stripes if each.gathered] == forgotten
+        await scene.until(scene.closes_at + 47_000)
+        await scene.end_with(4)
 
     simulate(SEED, story)
 

@@ -18,6 +18,7 @@ from kestrel.errors import Invalid, KestrelError, NotLeader, Overloaded, Unavail
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
+from kestrel.stripes.survivors import check_recalled
 from kestrel.timeline.stripes import home_of
 from kestrel.times import uptime
 from kestrel.topics import topic
@@ -133,6 +134,7 @@ async def confirmed(node: Host, number: int, only_leadership: bool = False) -> P
     partition = node.leading(number)
     try:
         await (partition.confirm_leadership() if only_leadership else partition.confirm())
+        check_recalled(partition)
     except Unavailable as error:
         raise NotLeader(str(error)) from error
     return partition
@@ -156,6 +158,7 @@ def fold_of(partition: Partition) -> Fold:
 
 
 def watermark(partition: Partition, read: Read | None = None) -> Watermark:
+    check_recalled(partition)
     timeline = partition.timeline
     age_ms = partition.age_ms() if partition.leading and (read is None or read.at_least is None) else None
     is_replaying = timeline.replay is not None and not timeline.replay.catches_up

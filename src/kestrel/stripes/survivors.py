@@ -4,11 +4,19 @@ They may have followed barriers and steps that the home has forgotten. So each i
 it still holds is archived, and it is replaced. See `journal/bug-391-home-goes-back-before-a-resize.md`.
 """
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
 from msgspec.structs import replace
 
+from kestrel.cluster import layouts
 from kestrel.cluster.layouts import Layout
-from kestrel.partition.partition import Partition
+from kestrel.errors import Unavailable
 from kestrel.timeline.stripes import Stripe, stripe_number
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
 
 
 def is_survivor(home: Partition, stripe: Stripe) -> bool:
@@ -34,3 +42,9 @@ def forgotten(home: Partition, published: Layout) -> tuple[int, ...]:
 def are_accounted_for(home: Partition, published: Layout) -> bool:
     """Until then the layout must stay. It is all that names the forgotten stripes, and has their logs placed."""
     return not (home.has_unheard_survivors or forgotten(home, published))
+
+
+def check_recalled(home: Partition) -> None:
+    """Raises until a round has heard them all. Until then, `as_of` may pass over events that they have saved."""
+    if home.lost_until and not are_accounted_for(home, layouts.read(home.node.view.documents, home.number)):
+        raise Unavailable(f"partition {home.number} has lost records, and has yet to hear from all its stripes")

@@ -1,0 +1,10 @@
+# Bug 911: after `trust-disks`, fresh answers left out the events of forgotten stripes
+
+- **Found by:** `python -m tests.simulator --upsets mixed --serving`, seed 46, once [its checker worked](bug-912-simulated-dashboards-beside-upsets.md).
+- **How it showed:** a home went back to before a resize, while its newer stripes kept running. One saved an event 0.5 s after the loss was accepted.
+  A confirmed answer's `as_of` passed that event, and its counts lacked it. The event was not lost.
+- **Cause:** the home [opens such stripes again](bug-391-home-goes-back-before-a-resize.md), which takes a step. Meanwhile it vouched for `as_of` by the logs that it knew.
+- **Fix:** a home that has lost records answers no reads until a round has heard all stripes from before the loss. Publishing its layout already waited for just that.
+- **Rejected:** holding back only the rounds' `as_of`. A home on one log has no rounds, and `Opened` sets `as_of` too.
+- **Cost:** reads get 503 for that step, also those with a cursor. If one of those stripes has no quorum, that lasts until it has one. No format changed.
+- **Test:** `test_no_answer_passes_over_the_events_of_forgotten_stripes` in `tests/simulator/test_home_goes_back.py`. All four cases failed without the fix. It was not shown on real nodes.
