@@ -96,7 +96,7 @@ async def added(world, most_keys):
         campaigns = {name: each for name, each in basic.items() if any(each.values())}
         basic_window(reader, partition, advertiser, shown | {"campaigns": campaigns}, cursor, saved)
 
-    with (
+    for each in (
         patch.multiple(oracle, _window=window, recount=recount),
         patch.multiple(Sender, event=event, _route=route),
         patch.object(analyst, "Epoch", declaring),
@@ -104,10 +104,11 @@ async def added(world, most_keys):
         patch.object(tallies, "VIEW_KEYS", most_keys),
         patch.object(overflow, "VIEW_KEYS", most_keys),
     ):
-        async with asyncio.TaskGroup() as tasks:
-            reading = tasks.create_task(read_views(world, most_keys))
-            yield
-            reading.cancel()
+        world.until_the_end.enter_context(each)
+    async with asyncio.TaskGroup() as tasks:
+        reading = tasks.create_task(read_views(world, most_keys))
+        yield
+        reading.cancel()
 
 
 def added_to(story, has_operator):

@@ -14,6 +14,7 @@ from kestrel.timeline.records import Configure, decode_record
 from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import parse_minute
 from tests.simulator.checking import Broken, require
+from tests.simulator.lost_cursors import LostCursors
 from tests.simulator.merging import Merger
 from tests.simulator.settings import History
 
@@ -41,6 +42,7 @@ class Oracle:
         """For each partition: the events that a client was told are saved."""
         self.told = Counter()
         """For each partition: the highest position that any client has heard of."""
+        self.lost_cursors = defaultdict(LostCursors)
         self.seen = Counter()
         self.exempt = defaultdict(set)
         """For each partition and epoch: all that any replica has taken from the log."""
@@ -61,6 +63,7 @@ class Oracle:
         """The metadata store has opened a new term. Only an operator's order may leave applied records behind."""
         partition, end = route.partition, route.start - 1
         if lossy:
+            self.lost_cursors[partition].begin(end + 1, end)
             self.entries[partition] = {at: key for at, key in self.entries[partition].items() if at <= end}
             self._timelines = {
                 key: state for key, state in self._timelines.items() if key[0] != partition or key[1] <= end
@@ -79,6 +82,8 @@ class Oracle:
     def lose(self, partition, is_lost):
         """The records at those positions are gone. A copy of one of them is then no duplicate."""
         known, self.records[partition] = self.records[partition], []
+        if lost := [position for position, *_ in known if is_lost(position)]:
+            self.lost_cursors[partition].begin(min(lost), max(self.entries[partition], default=0))
         for _, event, *_ in known:
             self._namesakes.pop(identity(event), None)
         for position, event, _, late, _ in known:

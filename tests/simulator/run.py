@@ -73,6 +73,7 @@ def _surroundings():
                 world.oracle.merger.took_effect(partition.number, entry, record, timeline)
         if partition.node.alive:
             world.oracle.exempted(partition.number, timeline)
+            world.oracle.lost_cursors[partition.number].follow(timeline)
         if partition.node.alive and entry.payload and entry.last == timeline.position:
             world.oracle.kept(partition.number, timeline)
 
@@ -112,7 +113,7 @@ async def _supervise(seed, folder, tell, serving, spread):
     world.spreads, world.retires_slowly = spread, stripes.retires_slowly(seed)
     world.starts_skewed = starts_skewed(seed)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
-    story = asyncio.create_task(_beside_dashboards(world, tell) if serving else tell(world))
+    story = asyncio.create_task(_told(world, tell, serving))
     try:
         done, _ = await asyncio.wait([story, world.failure], return_when=asyncio.FIRST_COMPLETED)
         (world.failure if world.failure in done else story).result()
@@ -125,6 +126,12 @@ async def _supervise(seed, folder, tell, serving, spread):
         for process in world.processes.values():
             if process.alive:
                 process.crash()
+
+
+async def _told(world, tell, serving):
+    """What a story enters in `until_the_end` also lasts while the dashboards finish."""
+    with contextlib.ExitStack() as world.until_the_end:
+        await (_beside_dashboards(world, tell) if serving else tell(world))
 
 
 async def _beside_dashboards(world, tell):

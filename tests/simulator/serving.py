@@ -38,6 +38,7 @@ SERVING = (
     "tops",
 )
 TIMED = ("cluster.leaders", *(f"serving.{name}" for name in SERVING))
+DISCARD = "discard it and what it showed"
 
 
 @topic(1)
@@ -127,6 +128,13 @@ def _answer_of(text):
     return SimpleNamespace(watermark=mark, windows=json.dumps(answer["windows"]).encode()[1:-1]), answer["windows"]
 
 
+def _events_in(counts):
+    """`types` repeats the impressions and clicks that have sums."""
+    added = (each for name, each in counts.get("types", {}).items() if name not in ("impression", "click"))
+    basic = sum(count for name, count in counts.items() if name != "types")
+    return basic + sum(each["count"] + each["invalid"] for each in added)
+
+
 class Dashboard:
     def __init__(self, world):
         self.world = world
@@ -138,6 +146,26 @@ class Dashboard:
 
     def partition(self, advertiser):
         return partition_of(advertiser, self.world.settings.partitions)
+
+    def is_lost(self, advertiser, cursor):
+        return cursor in self.world.oracle.lost_cursors[self.partition(advertiser)]
+
+    def start_over(self, advertiser):
+        require(any(self.world.oracle.lost_cursors.values()), "P2: a cursor was refused although nothing is lost")
+        self.world.oracle.seen["discarded cursors"] += 1
+        self.cursors[advertiser] = 0
+        self.windows = {key: seen for key, seen in self.windows.items() if key[0] != advertiser}
+
+    def check(self, advertiser, answer, asked, with_cursor):
+        """False for an answer from before an accepted loss, which the oracle can no longer recount."""
+        if self.is_lost(advertiser, cursor := answer.watermark.position):
+            self.cursors[advertiser] = cursor
+            return False
+        if self.is_lost(advertiser, self.cursors[advertiser]):
+            require(not with_cursor, "P2: a reader with a cursor was not told of a loss", self.cursors, cursor)
+            self.start_over(advertiser)
+        self.world.oracle.answered(self, advertiser, answer, asked)
+        return True
 
 
 class Poller(Dashboard):
@@ -168,13 +196,16 @@ class Poller(Dashboard):
         asked = SimpleNamespace(time=world.true_ms(), told=oracle.told[number], saved=len(oracle.saved[number]))
         try:
             response = await call(world, "client", node, Poll(query=query), timeout)
-        except KestrelError:
+        except KestrelError as error:
+            if DISCARD in str(error):
+                self.start_over(advertiser)
             return False
         if response.status != 200:
             return False
         answer, _ = _answer_of(response.body)
         asked.confirmed = not with_cursor or answer.watermark.age_ms is not None
-        oracle.answered(self, advertiser, answer, asked)
+        if not self.check(advertiser, answer, asked, with_cursor):
+            return False
         oracle.seen["polls" if asked.confirmed else "stale polls"] += 1
         return True
 
@@ -186,7 +217,7 @@ class Follower(Dashboard):
         super().__init__(world)
         self.advertiser, self.delta = advertiser, delta
         self.as_of = 0
-        self._shown, self._heard, self._saved = {}, 0.0, [(0, 0)]
+        self._shown, self._heard, self._saved = {}, 0.0, [(0, None, 0)]
 
     async def run(self):
         world = self.world
@@ -197,8 +228,11 @@ class Follower(Dashboard):
             opening = serving.spawn(_settled(serving.reads.stream, _request(STREAM, query)))
             await asyncio.wait([opening], timeout=8)
             if not opening.cancel() and not opening.cancelled():
-                with contextlib.suppress(KestrelError):
+                try:
                     await self._follow(opening.result()())
+                except KestrelError as error:
+                    if DISCARD in str(error):
+                        self.start_over(self.advertiser)
             await asyncio.sleep(world.random.uniform(0, 1))
 
     async def _follow(self, feed):
@@ -206,7 +240,8 @@ class Follower(Dashboard):
         feed.attach(self)
         while not feed.closed and (feed.congested or world.loop.time() < self._heard + 2):
             await asyncio.sleep(0.25)
-            self._saved.append((world.true_ms(), len(world.oracle.saved[self.partition(self.advertiser)])))
+            saved = world.oracle.saved[self.partition(self.advertiser)]
+            self._saved.append((world.true_ms(), saved, len(saved)))
             if world.random.random() < (0.2 if feed.congested else 0.01):
                 feed.congested, self._heard = not feed.congested, world.loop.time()
         feed.close()
@@ -215,11 +250,13 @@ class Follower(Dashboard):
         data = b"".join(pieces)
         self._heard = self.world.loop.time()
         for message in data.split(b"\n\n")[:-1]:
-            if not message.startswith(b"event: error"):
-                try:
+            try:
+                if not message.startswith(b"event: error"):
                     self._take(*_answer_of(message.partition(b"data: ")[2]))
-                except AssertionError as error:
-                    self.world.fail(error)
+                elif DISCARD in message.decode():
+                    self.start_over(self.advertiser)
+            except AssertionError as error:
+                self.world.fail(error)
 
     def end_stream(self):
         pass
@@ -233,7 +270,8 @@ class Follower(Dashboard):
             self._shown[minute] = window
         answer.windows = json.dumps(windows).encode()[1:-1]
         asked = SimpleNamespace(confirmed=False, time=world.true_ms())
-        world.oracle.answered(self, self.advertiser, answer, asked)
+        if not self.check(self.advertiser, answer, asked, with_cursor=True):
+            return
         world.oracle.seen["stream messages"] += 1
         if mark.as_of > self.as_of:
             self.as_of = mark.as_of
@@ -242,7 +280,8 @@ class Follower(Dashboard):
     def _check_held(self, mark):
         """After any message, the windows that a reader holds include every event saved before its `as_of`."""
         oracle, number = self.world.oracle, self.partition(self.advertiser)
-        saved = next(count for time, count in reversed(self._saved) if time < mark.as_of - SLACK_MS)
+        _, events, count = next(each for each in reversed(self._saved) if each[0] < mark.as_of - SLACK_MS)
+        saved = count if events is oracle.saved[number] else 0  # A loss begins a new list.
         due = Counter()
         for position, event, minute, is_late, duplicate in oracle.records[number]:
             if event["advertiser"] == self.advertiser and not duplicate and minute >= self.first_minute():
@@ -250,7 +289,7 @@ class Follower(Dashboard):
                 due[minute] += was_saved or (not is_late and position <= mark.position)
         for minute, least in due.items():
             held = self._shown.get(minute, {"campaigns": {}})
-            events = sum(sum(counts.values()) for counts in held["campaigns"].values())
+            events = sum(map(_events_in, held["campaigns"].values()))
             require(events >= least, "P4: a stream lacks an event from before its as_of", minute, held, least)
 
 
@@ -271,6 +310,10 @@ async def run(world):
 
 async def verify(world):
     """A healed cluster answers through every gateway, and its streams are fresh."""
+    if world.cuts or getattr(world, "without_store", None):  # The story has left its fault in place.
+        world.cuts.clear()
+        world.announce()
+        await asyncio.sleep(1)
     for advertiser in ADVERTISERS:
         for name in world.names:
             answers = [await Poller(world).poll(advertiser, name, False) for _ in range(3)]

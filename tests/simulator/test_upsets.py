@@ -26,6 +26,18 @@ def test_they_hold_for_an_added_type_sums_and_a_view(story):
     assert seen["gathered events"] and seen["exact sums"] and seen["provisional geo"]
 
 
+@pytest.mark.parametrize("story", ["passing", "trusting"])
+def test_they_hold_for_polls_and_streams_of_those(story):
+    seen = simulate(2001, upsets.WITH_MEASURES[story], serving=True).oracle.seen
+    assert seen["polls"] and seen["stream messages"] and seen["exact sums"]
+
+
+def test_a_gateway_that_accepts_a_lost_cursor_would_be_caught():
+    with patch("kestrel.serving.source.is_lost", return_value=False), pytest.raises(Broken, match="not told of a loss"):
+        for seed in range(60):
+            simulate(seed, upsets.trusting, serving=True)
+
+
 def a_leader_that_resumes_before_applying_its_records():
     return patch.multiple(
         Partition,
