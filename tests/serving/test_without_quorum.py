@@ -43,7 +43,9 @@ def test_a_replica_answers_a_crowd_of_polls_with_a_cursor(start_cluster):
 def test_each_such_poll_is_answered_within_a_second(tmp_path, monkeypatch, cache):
     async def story():
         with running_site(tmp_path) as site:
-            replica = SimpleNamespace(state=site.state, timeline=site.timeline, fold=site.fold, leading=False, lost_until=0)
+            replica = SimpleNamespace(
+                state=site.state, timeline=site.timeline, fold=site.fold, leading=False, lost_until=0
+            )
             if cache == "ahead of the replica":
                 replica.timeline = deepcopy(site.timeline)
                 replica.state = SimpleNamespace(timeline=replica.timeline, feed=deepcopy(site.state.feed))
