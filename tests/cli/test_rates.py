@@ -241,6 +241,12 @@ def test_a_name_from_an_export_loses_the_apostrophe_that_guards_it(cluster):
     assert "looks like '=sale'" in fail(cluster.cli("invoice", "rates", "guarded", *words))
 
 
+@pytest.mark.parametrize("title", ["Prices 2027,,", "Prices, January 2027", "Exported,2027-01-01,", 'The "new" list'])
+def test_a_title_is_not_taken_for_a_row(title):
+    table = "advertiser,currency,cpc,notes\na,USD,1\n"
+    assert read("a.csv", f"{title}\n{table}") == read("a.csv", table)
+
+
 def test_numbers_are_read_exactly_and_names_are_cleaned():
     text = '{"currency": "USD", "cpm": 0.1, "cpc": 1, "campaigns": {"cafe\\u0301 ": {"cpc": 1234567890.123456789012}}}'
     (rates,) = read("a.json", text, "a")
@@ -262,7 +268,12 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
         ("a.csv", "advertiser,currency,cpc\nacme,USD,1\nACME,USD,2\n", "looks like"),
         ("a.csv", "advertiser,currency,campaign,cpc\na,USD,x,1\na,USD,x.,2\n", "looks like"),
         ("a.csv", "advertiser,currency,cpm,cpc\na,USD,,1\n", "line 2: cpm is empty"),
-        ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1\n", "line 2: cpm is empty"),
+        ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1,\n", "line 2: cpm is empty"),
+        ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1\n", "line 2 has 3 cells for 4 columns"),
+        ("a.csv", "advertiser,currency,campaign,cpm,cpc\na,USD,,1,1\na,USD,2.75,0.40\n", "line 3 has 4 cells"),
+        ("a.csv", "advertiser,currency,cpc,campaign\na,USD,1\n", "line 2 has 3 cells"),
+        ("a.csv", "Prices\nacme,USD,1\nadvertiser,currency,cpc\nb,USD,1\n", "line 2 is a row above the header"),
+        ("a.csv", "acme;;x;0.5\nadvertiser;currency;campaign;cpc\nb;USD;;1\n", "line 1 is a row above the header"),
         ("a.json", '{"a": {"currency": "USD", "cpm": " "}}', "write a price"),
         ("a.csv", "advertiser,currency,campaign,cpc\na,USD,,1\na,,x,$2\n", "line 3: the cpc is"),
         ("a.csv", "advertiser,cpc\na,1\n", "needs a currency"),

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from datetime import date
 from decimal import Decimal
-from itertools import zip_longest
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +33,8 @@ _REMARKS = ("note", "notes", "comment", "comments", "remark", "remarks")
 """Columns that are ignored. Any other might be a price or a date under a wrong name."""
 _TITLE_LINES = 20
 _NAMED = 5
+_LOOKS_OF = {"currency": r"[A-Za-z]{3}", "tz": r"UTC|[A-Z]\w+/\S+"} | dict.fromkeys(PRICES, r"\W?\d[\d.,]*")
+"""What tells a row from a title."""
 _MANGLED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+|\d+[.,]0+")
 
 Json = dict[str, Any]
@@ -198,22 +200,34 @@ def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
     try:
         lines = io.StringIO(Path(name).read_text("utf-8-sig")).readlines()
         skipped, delimiter = _find_header(name, lines)
-        reader = csv.reader(lines[skipped:], delimiter=delimiter, skipinitialspace=delimiter != "\t", strict=True)
+        read = partial(csv.reader, delimiter=delimiter, skipinitialspace=delimiter != "\t")
+        reader = read(lines[skipped:], strict=True)
         columns = [column_key(cell) for cell in next(reader)]
         for column in filter(None, columns):
             if column not in (*COLUMNS, *_REMARKS) or columns.count(column) > 1:
                 raise Invalid(f"{name} has an unknown or repeated column {column!r}; it may have {', '.join(COLUMNS)}")
+        for number, line in enumerate(lines[:skipped], 1):
+            if _is_row(next(read([line]), []), columns):
+                raise Invalid(f"{name}, line {number} is a row above the header; move the header to the top")
+        width = max(at for at, column in enumerate(columns, 1) if column in COLUMNS)
         for cells in reader:
             source = f"{name}, line {skipped + reader.line_num}"
             if has_joined_rows(cells, delimiter, len(columns)):
                 raise Invalid(f"{source}: {JOINED}")
             if any(cell.strip() for at, cell in enumerate(cells) if at >= len(columns) or not columns[at]):
                 raise Invalid(f"{source} has a cell without a column; write prices with a point, like 2.50")
-            row = {column: cell for column, cell in zip_longest(columns, cells, fillvalue="") if column in COLUMNS}
+            row = {column: cell for column, cell in zip(columns, cells, strict=False) if column in COLUMNS}
             if any(map(str.strip, row.values())):
+                if len(cells) < width:
+                    raise Invalid(f"{source} has {len(cells)} cells for {width} columns; write the empty ones too")
                 yield source, row
     except (UnicodeDecodeError, csv.Error) as error:
         raise Invalid(f"{name} can't be read: {error}. Save it as CSV in UTF-8") from None
+
+
+def _is_row(cells: list[str], columns: list[str]) -> bool:
+    pairs = ((column, cell.strip()) for column, cell in zip(columns, cells, strict=False) if column in _LOOKS_OF)
+    return len(cells) > 1 and any(re.fullmatch(_LOOKS_OF[column], cell) for column, cell in pairs)
 
 
 def _find_header(name: str, lines: list[str]) -> tuple[int, str]:
