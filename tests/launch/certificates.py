@@ -14,10 +14,11 @@ def make_certificates(folder: Path) -> dict[str, str]:
     return {"cert": str(folder / "machine.pem"), "key": str(folder / "machine.key"), "ca": str(folder / "ca.pem")}
 
 
-def issue(folder: Path, days: int = 2, names: str = "IP:127.0.0.1") -> None:
+def issue(folder: Path, days: int = 2, names: str = "IP:127.0.0.1", usage: str = "") -> None:
     """Replaces the machine's certificate and key."""
     signed = "-subj", "/O=Kestrel", "-CA", "ca.pem", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"
-    request(folder, "machine", days, *signed, "-addext", f"subjectAltName={names}")
+    limited = ("-addext", f"extendedKeyUsage={usage}") if usage else ()
+    request(folder, "machine", days, *signed, *limited, "-addext", f"subjectAltName={names}")
 
 
 def issue_at(folder: Path, days_from_now: int) -> None:

@@ -84,6 +84,19 @@ async def test_a_bad_pair_is_reported_and_the_old_one_stays(files, tmp_path, spo
     assert not certificates.alarm and await served(certificates, files) != first
 
 
+@pytest.mark.parametrize(
+    ("usage", "for_etcd", "is_taken"),
+    [("", True, False), ("serverAuth,clientAuth", True, False), ("serverAuth", True, True), ("", False, True)],
+)
+async def test_a_renewal_must_keep_the_usage_that_etcd_may_need(files, tmp_path, usage, for_etcd, is_taken):
+    issue(tmp_path, usage=usage)
+    certificates = Certificates(files, "127.0.0.1", for_etcd=for_etcd)
+    first = await served(certificates, files)
+    issue(tmp_path, usage="serverAuth")
+    certificates.reload()
+    assert (await served(certificates, files) != first) == is_taken == ("clientAuth" not in certificates.alarm)
+
+
 def test_a_node_that_starts_with_an_expired_certificate_says_since_when(files, tmp_path):
     issue_at(tmp_path, -10)
     certificates = Certificates(files, "127.0.0.1")

@@ -20,6 +20,8 @@ _NO_CHECK_TIME = 0x200000
 """OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name."""
 _OTHER_HOST = (62, 64)
 """X509_V_ERR_HOSTNAME_MISMATCH and X509_V_ERR_IP_ADDRESS_MISMATCH."""
+_OTHER_PURPOSE = 26
+"""X509_V_ERR_INVALID_PURPOSE."""
 _FLIGHTS = 4
 
 
@@ -38,15 +40,16 @@ class _Loaded(NamedTuple):
     server: ssl.SSLContext
     expires: float
     content: list[bytes]
+    only_for_servers: bool
 
 
 class Certificates:
     """Open connections keep the certificate that they began with."""
 
-    def __init__(self, files: PemFiles, host: str, first: list[bytes] | None = None) -> None:
+    def __init__(self, files: PemFiles, host: str, first: list[bytes] | None = None, for_etcd: bool = False) -> None:
         """A node's child begins with the node's `content` as `first`, since the node may have refused the files."""
         self.alarm = ""
-        self._files, self._host = files, host
+        self._files, self._host, self._for_etcd = files, host, for_etcd
         self._loaded = self._load(first or self._read())
         self._sound: list[bytes] | None = self.content
         """What was last loaded and found sound."""
@@ -87,6 +90,8 @@ class Certificates:
             if (content := self._read()) != self._sound:
                 loaded = self._load(content)
                 _handshake(loaded.client, loaded.server, self._host)
+                if self._for_etcd and loaded.only_for_servers and not self._loaded.only_for_servers:
+                    raise ValueError("no clientAuth among its key usages; restart the node only if etcd needs none")
                 self._sound, self._loaded = content, loaded
                 log.info("now using the certificate in %s", self._files.paths[0])
             self.alarm = ""
@@ -116,9 +121,9 @@ class Certificates:
     def _load(self, content: list[bytes]) -> _Loaded:
         with self._in_memory(content) as copies:
             server, client = copies.server_context(), copies.client_context()
-            expires = _expires(copies, server)
+            expires, only_for_servers = _expires(copies, server), _is_only_for_servers(copies)
         server.set_alpn_protocols(["http/1.1"])
-        return _Loaded(client, server, expires, content)
+        return _Loaded(client, server, expires, content, only_for_servers)
 
     def _choose(self, connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: ssl.SSLContext) -> None:
         """OpenSSL calls this early in each handshake, also if the client names no host."""
@@ -143,6 +148,18 @@ def is_for_another_host(files: Tls, host: str) -> bool:
         _handshake(files.client_context(), files.server_context(), host)
     except ssl.SSLError as error:
         return getattr(error, "verify_code", 0) in _OTHER_HOST
+    return False
+
+
+def _is_only_for_servers(files: PemFiles) -> bool:
+    client, server = files.client_context(), files.server_context()
+    client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
+    server.verify_mode, server.verify_flags = ssl.CERT_REQUIRED, client.verify_flags | _NO_CHECK_TIME
+    server.load_verify_locations(files.paths[-1])
+    try:
+        _handshake(client, server, None)
+    except ssl.SSLError as error:
+        return getattr(error, "verify_code", 0) == _OTHER_PURPOSE
     return False
 
 

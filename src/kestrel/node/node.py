@@ -290,7 +290,8 @@ async def run_node(config: NodeConfig) -> None:
     relations.check()
     asyncio.get_running_loop().set_default_executor(Threads(None, "asyncio"))
     async with contextlib.AsyncExitStack() as cleanup:
-        certificates = Certificates(config.tls, config.advertise) if config.tls else None
+        for_etcd = "https://" in config.meta
+        certificates = Certificates(config.tls, config.advertise, for_etcd=for_etcd) if config.tls else None
         view = ClusterView(config.open_meta(certificates))
         cleanup.push_async_callback(view.meta.close)
         if certificates:
