@@ -211,5 +211,8 @@ async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_stor
 
     routes = {0: SimpleNamespace(nodes=("dead", "informed"))}
     view = SimpleNamespace(read=read, revision_of=lambda _: 3, on_change=id, routes=routes, level=6, documents={})
-    answers = fields.Answers(SimpleNamespace(view=view, network=SimpleNamespace(call=call)))
+    answers = fields.Answers(SimpleNamespace(name="own", view=view, network=SimpleNamespace(call=call)))
     assert json.loads((await answers.get(None)).body) == {"sums": [], "views": ["country"]}
+    for view.level, routes[0].nodes in (5, ("dead", "informed")), (6, ("dead", "own")):
+        with pytest.raises(Unavailable, match="latest epoch"):
+            await answers.get(None)

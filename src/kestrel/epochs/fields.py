@@ -71,9 +71,11 @@ class Answers:
     async def get(self, request: Request) -> Response:
         """A gateway that is behind, or can't tell, gives the answer of the best informed node."""
         view, turn, known = self._node.view, await self._stored_turn(), await self.own(AskFields())
-        if (turn is None or known.turn < turn) and view.level >= 6:
-            names = {name for route in view.routes.values() for name in route.nodes}
-            others = filter(None, await asyncio.gather(*map(self._ask, names)))
+        if turn is None or known.turn < turn:
+            names = {name for route in view.routes.values() for name in route.nodes} - {self._node.name}
+            others = [*filter(None, await asyncio.gather(*map(self._ask, names if view.level >= 6 else ())))]
+            if names and not others:
+                raise Unavailable("this gateway can't learn of the latest epoch; try another")
             known = max([known, *others], key=lambda each: each.turn)
         if turn is not None and known.turn < turn:
             raise Unavailable("this gateway has not yet heard of the latest epoch; try again")
