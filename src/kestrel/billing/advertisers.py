@@ -30,6 +30,7 @@ from kestrel.topics import topic
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
+LIST_S = 30.0
 _NAMES_PER_RECORD = 1000
 
 
@@ -52,7 +53,7 @@ def install(node: Host) -> None:
 async def _get(node: Host, request: Request) -> Response:
     only_rated = request.flag("rates")
     replies = await node.leaders.each(
-        lambda partition: ListAdvertisers(partition, only_rated), Advertisers, 30.0, bulk=True
+        lambda partition: ListAdvertisers(partition, only_rated), Advertisers, LIST_S, bulk=True
     )
     found = sorted(item for reply in replies for item in reply.has_rates.items())
     return json_response({"advertisers": [{"advertiser": name, "rates": rates} for name, rates in found]})

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 from kestrel.cli.output import note, plural
 from kestrel.cli.progress import Progress
-from kestrel.client import Denied
+from kestrel.client import AsyncClient, Denied
 from kestrel.client.tasks import task_group
 from kestrel.errors import Invalid, KestrelError, Unreachable
 
@@ -13,6 +13,14 @@ T = TypeVar("T")
 
 CONCURRENCY = 32
 _LISTED = 20
+_LIST_S = 300.0
+
+
+async def list_advertisers(client: AsyncClient, only_rated: bool = False) -> dict[str, bool]:
+    """Says of each whether it has rates."""
+    query = {"rates": "true" if only_rated else None}
+    listing = await client.call("GET", "/v1/advertisers", query=query, silence=_LIST_S)
+    return {each["advertiser"]: each["rates"] for each in listing["advertisers"]}
 
 
 async def for_each(

@@ -23,6 +23,7 @@ from typing import TypeVar
 import msgspec
 
 from kestrel.cli import options
+from kestrel.cli.batches import list_advertisers
 from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
@@ -166,9 +167,7 @@ async def _export_range(args: argparse.Namespace) -> None:
         return stale
 
     async with AsyncClient(options.access(args)) as client:
-        advertisers = args.advertisers or [
-            each["advertiser"] for each in (await client.call("GET", "/v1/advertisers"))["advertisers"]
-        ]
+        advertisers = args.advertisers or [*await list_advertisers(client)]
         table, stale = await _write(args, {"as_of": datetime, "stale": bool}, fill)
     if args.output:
         note(f"Wrote {plural(table.rows, 'row')} to {args.output}; {table.provisional:,} of them provisional.")

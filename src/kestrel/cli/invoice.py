@@ -29,7 +29,6 @@ from kestrel.errors import Conflict, Invalid
 from kestrel.serving.calendar import month_range, zone_named
 from kestrel.times import format_minute
 
-LIST_S = 300.0
 VERIFY_S = 6 * 3600.0
 
 Json = dict[str, Any]
@@ -121,11 +120,11 @@ async def _issue_all(client: AsyncClient, args: argparse.Namespace) -> int:
         return [{"advertiser": advertiser} | {key: each[key] for key in keys if key in each} for each in every]
 
     month_range(args.month, zone_named("UTC")) if args.month else options.range_of(args)
-    known = (await client.call("GET", "/v1/advertisers", silence=LIST_S))["advertisers"]
-    billable = [each["advertiser"] for each in known if each["rates"]]
+    known = await batches.list_advertisers(client)
+    billable = [name for name, has_rates in known.items() if has_rates]
     billed, failed = await batches.for_each("billing", billable, bill, args.concurrency)
     issued = [invoice for invoices in billed.values() for invoice in invoices]
-    _print_run(issued, failed, [each["advertiser"] for each in known if not each["rates"]], args)
+    _print_run(issued, failed, [name for name, has_rates in known.items() if not has_rates], args)
     return 1 if failed else 0
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from kestrel.billing.edits import RatesEdits
 from kestrel.cli import options
-from kestrel.cli.batches import for_each, note_failures
+from kestrel.cli.batches import for_each, list_advertisers, note_failures
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.ratesfile import EXAMPLE, Edit, Json, read_edits, refuse_lookalikes
 from kestrel.cli.ratesplan import make_plan
@@ -136,8 +136,7 @@ async def _active_campaigns(client: AsyncClient, advertiser: str) -> set[str]:
 
 
 async def _rated(client: AsyncClient) -> set[str]:
-    listing = await client.call("GET", "/v1/advertisers", query={"rates": "true"})
-    return {each["advertiser"] for each in listing["advertisers"]}
+    return set(await list_advertisers(client, only_rated=True))
 
 
 async def _carry_out(
