@@ -14,7 +14,6 @@
   advertisers' minutes. The user then says which case it is, as after an upgrade: `--imported-before`, or a salt. Looking only for the file's own
   rows would miss a campaign that was renamed in all of them. A new log that shares a minute with the one before is refused too, if it is older than the loss.
 - **Still open:** a row that is given to an advertiser of partition 0 looks like one of the lost rows, and a file whose times were all moved looks like a new one.
-  File and log are the same either way, so only refusing every import that recovers lost rows would stop those. A cluster that is restored from a later backup no longer
-  knows that the loss was accepted.
+  File and log are the same either way, so only refusing every import that recovers lost rows would stop those. For a later restore, see [bug 961](bug-961-backup-forgot-a-lost-source.md).
 - **Test:** `tests/loading/test_unrecorded_rows.py`.
   `tests/known_bugs/test_510_forgotten_source.py` shows the unnoticed edit.

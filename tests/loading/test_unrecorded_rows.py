@@ -7,6 +7,9 @@ import sys
 
 import pytest
 
+from kestrel.cli.main import main
+from kestrel.client import Access
+from kestrel.client.gateways import Gateways
 from kestrel.loading import screening
 from kestrel.loading.loader import Loader
 from kestrel.names import partition_of
@@ -78,6 +81,35 @@ def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cl
     grown = [*rows, rows[-1].replace(",c,", ",new,")]
     assert "--imported-before" in load(grown) and clicks() == [5, 6]
     assert "5 rows rejected" in load(grown, "--imported-before") and clicks() == [5, 7]
+
+    for backup in "first", "second":
+        assert main(["backup", backup, "--dir", str(cluster.dir)]) == 0
+        cluster.stop()
+        cluster = start_cluster("--partitions", "2")
+        assert main(["restore", backup, "--keep-tokens", "--dir", str(cluster.dir)]) == 0
+        load.use(cluster)
+        assert "5 rows rejected" in load(grown) and clicks() == [5, 7]
+
+
+def test_an_import_sends_nothing_to_a_cluster_that_was_restored_meanwhile(start_cluster, tmp_path, monkeypatch, capsys):
+    async def load_elsewhere(loader, *args, real=Loader.load):
+        transport = loader._client.transport
+        transport.access, transport.gateways = Access.from_dir(restored.dir), Gateways(restored.gateways)
+        await transport.close()
+        await real(loader, *args)
+
+    cluster, restored = start_cluster("--partitions", "2"), start_cluster("--partitions", "2")
+    load = Importer(cluster, tmp_path, monkeypatch, capsys)
+    assert main(["backup", "copy", "--dir", str(cluster.dir)]) == 0
+    assert main(["restore", "copy", "--keep-tokens", "--dir", str(restored.dir)]) == 0
+    rows = load.rows[:10]
+    assert "1 row rejected" in load([rows[0].replace("click", "clik"), *rows[1:]])
+    with monkeypatch.context() as patch:
+        patch.setattr(Loader, "load", load_elsewhere)
+        said = load(rows)
+    load.use(restored)
+    assert not load(rows) and load.clicks == 10
+    assert "Send every file again" in said
 
 
 @pytest.mark.parametrize("is_during_import", [False, True])

@@ -135,7 +135,7 @@ async def _archived_timeline(node: Host, request: AskTimeline) -> bytes:
             if checkpoint.encode_some(timeline):
                 # A restore keeps the cursors up to `archived`, and no event lies between there and the log's end.
                 covered = timeline.archived if partition.state.unarchived_events else timeline.position
-                state = replace(timeline, archived=covered).snapshot().state
+                state = replace(timeline, archived=covered, forgot_at=partition.forgot_at).snapshot().state
                 await partition.propose(Exported(mark_of(Checksum(state).digest())))
                 return state
             await asyncio.sleep(0)

@@ -94,6 +94,8 @@ class Transport:
         self.access = access
         self.gateways = Gateways(access.gateways)
         self.haste = Haste()
+        self.cluster: str | None = None
+        """The id of the only cluster that may take its events."""
         self._patience = Patience()
         self._failing_since = math.inf
         self._session: aiohttp.ClientSession | None = None
@@ -205,7 +207,8 @@ class Transport:
         from yarl import URL
 
         gateway = self.gateways.choose()
-        query = urlencode({key: value for key, value in (request.query or {}).items() if value is not None})
+        given = {"cluster": self.cluster if request.path == "/v1/events" else None, **(request.query or {})}
+        query = urlencode({key: value for key, value in given.items() if value is not None})
         url = URL(f"{URL(gateway)}{request.path}" + (f"?{query}" if query else ""), encoded=True)
         began = time.monotonic()
         # aiohttp's own read timeout starts only once the body is sent, which a hung gateway never lets happen.

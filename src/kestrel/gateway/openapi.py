@@ -56,6 +56,7 @@ _RANGE = {"from": _MINUTE, "to": _MINUTE}
 _VIEW = said(NAME, "Count by the fields of this view. Windows then have `rows` in place of `campaigns`.")
 _DELTA = said(FLAG, "A window marked `delta` then holds only the campaigns that changed.")
 _WAIT = said(TEXT, "Answer within this time, such as `150ms`. Events that are still under way are then unconfirmed.")
+_CLUSTER = said(TEXT, "A cluster with another id answers 409, and writes nothing.")
 _LENIENT = said(FLAG, "Rejected events then leave the status at 200 or 202.")
 _RANK = COUNT | {"maximum": 999_999_999}
 _TOP = said(_RANK, "Keep this many campaigns, those with the most events in the range, and add up the rest as `other`.")
@@ -69,7 +70,10 @@ _FINGERPRINT = said(record(version=COUNT, rows=COUNT), "With digests, as `kestre
 
 OPERATIONS = {
     "POST /v1/events": Operation(
-        "Send events", ref("Outcomes"), body=array(ref("Event")), optional={"lenient": _LENIENT, "wait": _WAIT}
+        "Send events",
+        ref("Outcomes"),
+        body=array(ref("Event")),
+        optional={"lenient": _LENIENT, "wait": _WAIT, "cluster": _CLUSTER},
     ),
     "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),

@@ -84,6 +84,7 @@ class Front:
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
         spreading = Spreading(view, node.leaders)
         context = context._replace(
+            cluster=view.cluster.id,
             logs=spreading.logs,
             take_refused=spreading.take_refused,
             note_offer=node.efforts.note_offer,

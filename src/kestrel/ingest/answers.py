@@ -50,6 +50,8 @@ class Context(NamedTuple):
     level: Callable[[], int] = lambda: levels.OLDEST
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
     read_types: Callable[[], TypesRead] = already
+    cluster: str = ""
+    """Its id."""
 
 
 @dataclass(slots=True)

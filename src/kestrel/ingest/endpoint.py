@@ -13,7 +13,7 @@ from typing import Protocol
 
 from kestrel import limits, metrics, resources
 from kestrel.counting.decode import Router
-from kestrel.errors import KestrelError
+from kestrel.errors import Conflict, KestrelError
 from kestrel.http.api import Exchange, Upload
 from kestrel.http.head import SMALL_BYTES
 from kestrel.http.messages import Caller, Request, problem
@@ -129,6 +129,8 @@ class Ingest:
         return now - min((self._groups.get(group, now) for group in self._inflight), default=now)
 
     def form_of(self, request: Request) -> Form:
+        if request.query.get("cluster", own := self._context.cluster) != own:
+            raise Conflict(f"these events are for another cluster, which a restore may have replaced; this is {own}")
         self._has_seen_wait |= "wait" in request.query
         return bodies.form_of(request)
 

@@ -117,7 +117,8 @@ class Claimant:
             if await self._record(
                 claim := Claim(claimed, self._imported_before, self._apart_from, new_times, stated_run)
             ):
-                self._recorded = claim
+                # Ids depend on the record, so a cluster that lacks it would count the rows again under other ids.
+                self._recorded, self._transport.cluster = claim, next(iter(answers.values())).cluster or None
                 return
             if any(source.size is None for source in sources.values()):
                 raise Conflict("another import has just changed this source, and a pipe can't be read again")

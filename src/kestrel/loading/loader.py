@@ -147,7 +147,11 @@ class Loader:
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
             parcel = Parcel(bytes(batch.ndjson), len(lines))
-            delivery = await parcel.deliver(self._client.transport, self._patience)
+            try:
+                delivery = await parcel.deliver(self._client.transport, self._patience)
+            except Conflict:
+                self.has_lost = True
+                raise
             self._duplicates.add(
                 source.name, lines, decoded, rejected := [each.index or 0 for each in delivery.rejected]
             )

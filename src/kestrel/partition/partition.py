@@ -160,6 +160,12 @@ class Partition:
         return loss.accepted_resume if loss else 0
 
     @property
+    def forgot_at(self) -> int:
+        """A log time at or after the last accepted loss, also of a cluster that was backed up. 0 if there was none."""
+        timeline = self.timeline
+        return (timeline.lost_at or timeline.time) if self.lost_until and timeline.level >= 6 else timeline.forgot_at
+
+    @property
     def has_unheard_survivors(self) -> bool:
         """Whether some of its stripes are from before that loss, and no round has yet found them broken."""
         return any(self.is_survivor(each) and not each.broken for each, *_ in self.timeline.spread.seats())

@@ -102,7 +102,8 @@ class Keeper:
             answer,
             partitions=timeline.settings.partitions,
             unrecorded=timeline.upgraded and timeline.upgraded + ahead_ms,
-            forgotten=partition.lost_until and (timeline.lost_at or timeline.time) + ahead_ms,
+            forgotten=partition.forgot_at and partition.forgot_at + ahead_ms,
+            cluster=self._node.view.cluster.id,
         )
 
     async def record(self, request: RecordSources) -> bool:

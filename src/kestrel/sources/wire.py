@@ -66,6 +66,8 @@ class Answer(Struct, frozen=True):
     """Earlier events may have been imported by a release that recorded no sources."""
     forgotten: Annotated[int, levels.NEW] = 0
     """Earlier events may belong to a source whose record was lost."""
+    cluster: Annotated[str, levels.NEW] = ""
+    """Its id. A restored cluster has another, and may lack the source."""
 
     def after(self, ms: int) -> "Answer":
         return replace(self, clock=self.clock + ms, oldest=self.oldest + ms, newest=self.newest + ms)

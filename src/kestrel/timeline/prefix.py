@@ -149,6 +149,8 @@ class Prefix(Struct):
     """Set once counts have a retention of their own."""
     lost_at: Annotated[int, levels.NEW] = 0
     """A log time at or after the last range in `lost`."""
+    forgot_at: Annotated[int, levels.NEW] = 0
+    """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
 
     @property
     def table(self) -> FileTable:
