@@ -31,6 +31,19 @@ The runs ended 35 to 40 s after the spike, and alternate between `92752a07` and 
 
 So on the slow core the crowd got 80 to 99% of what a few senders did. A few senders understate a whole core's capacity, and may understate this one's.
 
+## 0.6.0 against 0.5.0
+
+In turn on a busy machine, the script held three times in three on 0.5.0, and once on 0.6.0. That looked like a regression, which was a wrong guess.
+
+| Seconds to catch up | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Those runs | 33, 57, 30 | Failed, failed, 46 |
+| Side by side on that machine, with the cores swapped between runs | Failed, 42, 63, 57, 27, 32, 45, 39 | Failed, 36, 74, 32, 27, 41, 37, 31 |
+| In turn on an idle machine | 31, 27, 20 | 17, 27, 46 |
+| The same, while its host withheld 14 and 24 CPU-seconds | Failed | Failed, just |
+
+In both releases, archiving begins about 30 s into the run and takes a quarter of the core or more. A slow core that has not cleared most of the backlog by then gains only slowly.
+
 ## Test
 
 `tests/simulator/test_crowd.py` requires 85% of the capacity, and an end to the overload, on a virtual clock.

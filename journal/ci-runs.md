@@ -52,6 +52,7 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | | | `billing/test_overtaken_replay.py`, spread | [Bug 868](bug-868-set-up-races-on-a-spread-partition.md) |
 | `6678d206` | Stopped at 99% of its first stage, without a failure | | |
 | `21721d37`, in CI itself | Passed, in 1,552 s | | |
+| `21721d37`, on 24 cores | Passed | | |
 
 ## Repeats
 

@@ -17,7 +17,7 @@ Those 117 ran again on `2c3466b8`, and the other 63 on `5a7723db`. All had cores
 | Script | Result | Why |
 |---|---|---|
 | `etcd_down_and_one_node_restarts` | Failed | Bug 376 is open. |
-| `spike_leaves_cluster_stuck` | Failed in two runs of three | Its core saved 153,000 to 246,000 events/s, and 276,000 in one run of 0.5.0. [It needs about that much](bug-380-spike-on-a-slow-core.md), so it is still to be run on an idle machine. |
+| `spike_leaves_cluster_stuck` | Failed in two runs of three | Its core saved 153,000 to 246,000 events/s, and 276,000 in one run of 0.5.0. [It needs about that much](bug-380-spike-on-a-slow-core.md). On an idle machine it holds. |
 | `wait_after_refusal_under_tls` | No verdict | As above |
 | `large_checkpoint_crashes_leaders` | No verdict | It waits for a large checkpoint, and [there are none](bug-542-a-large-checkpoint-crashed-leaders.md). |
 | `copy_put_back_stops_saving` | No verdict | It waits for a closing to miss a lost archive. By reading, [none does now](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
