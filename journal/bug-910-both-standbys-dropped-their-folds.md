@@ -10,3 +10,5 @@
   An answer that was under way before the dismissal can also still mislead the leader. Both cost only time.
 - **Cost:** none known. No message changed.
 - **Test:** `tests/simulator/test_standby.py`. Four of its twelve seeds failed without the fix. It was not shown on real nodes.
+- **A changed test:** the new timing left seed 0 of `test_the_promises_hold_while_archives_are_joined` without a joined archive of a stripe. Seeds 1 to 7 still have one, and all eight keep the promises.
+  The test still runs its seeds with every check, and now goes on to further ones until it has seen such an archive.

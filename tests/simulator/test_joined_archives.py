@@ -36,7 +36,11 @@ def joined(monkeypatch):
 
 @pytest.mark.parametrize("seed", [0, 1])
 def test_the_promises_hold_while_archives_are_joined(joined, seed):
-    simulate(seed, spread=True)
+    """Not every run joins a stripe's archives, and any change of timing alters which do. Each run must pass."""
+    for each in range(seed, 12, 2):
+        simulate(each, spread=True)
+        if any(file.share for file in joined):
+            break
     assert any(file.share for file in joined)
 
 
