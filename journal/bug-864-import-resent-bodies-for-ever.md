@@ -8,6 +8,6 @@
 - **What failed:** in the first version a dead partition's events filled every piece, so `send` gave up on a sound partition's too, as another model showed. A refusal now doubles the piece, and the last attempt has everything.
 - **Measured:** the finder's 400,000 events were counted after 77, 86 and 117 s. Live sends got 503 for much of that time, and the runs had up to four elections.
   One run of the first version, on a busy machine, was advancing but unfinished after 130 s.
-- **Not changed:** the queued sender and `consume` choose their bodies in other ways. They were not tried under such a rule.
+- **Not changed:** the queued sender and `consume` choose their bodies in other ways. They had it too: [bug 940](bug-940-senders-retries-outlast-the-wait.md).
 - **Cost:** after an outage, a body may take some tens of requests.
 - **Test:** the last two in `tests/client/test_delivery.py`.

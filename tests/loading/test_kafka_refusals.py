@@ -106,3 +106,17 @@ async def test_held_events_keep_no_message_in_memory(brokers, tmp_path):  # noqa
 )
 def test_no_flaw_of_an_event_stops_the_search_for_its_advertiser(flaw):
     assert advertiser_of(b'{"title":"%b","%b":1,"advertiser":"a"}' % (flaw, flaw)) in (b'"a"', b"")
+
+
+@pytest.mark.parametrize("advertisers", [1, 5])
+def test_lines_that_outlast_a_gateways_wait_go_in_pieces_even_beside_a_dead_partition(advertisers):
+    refused, ended, sent = Refused(), [], 0
+    events = [b'{"advertiser":"a%d","id":%d}' % (n % advertisers, n) for n in range(2000)]
+    refused.add([(b'{"advertiser":"dead"}', None)] * 500 + [(each, each) for each in events], 0)
+    for now in range(0, 1000, 10):
+        taken = refused.take(now)
+        left = [index for index, held in enumerate(taken) if len(taken) > 100 or held.origin is None]
+        ended += [held.origin for held in refused.settle(taken, left, now, 0, bool(left))]
+        sent += len(taken)
+    assert sorted(ended, key=advertiser_of) == sorted(events, key=advertiser_of)
+    assert sent < 6 * len(events)

@@ -1,5 +1,6 @@
 """Gets events into the log: posts a body, and sends again only what was refused or unconfirmed, byte for byte."""
 
+import math
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -10,6 +11,8 @@ import msgspec
 
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import TooLarge, Undelivered, may_pass
+from kestrel.client.pieces import PieceSize
+from kestrel.client.resting import advertiser_of
 from kestrel.client.transport import Request, Transport
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
 
@@ -101,7 +104,7 @@ class Parcel:
         """Whether the last answer came at a deadline of its own asking. That is no refusal."""
         self.in_doubt = False
         """Whether an attempt may have written events without saying so. A later one may have rejected those."""
-        self._timed_out = False
+        self.timed_out = False
         """Whether the last answer left events unconfirmed."""
 
     @classmethod
@@ -116,36 +119,69 @@ class Parcel:
 
         A body may take a leader longer than a gateway waits, as under a slow rule. It then goes in smaller pieces.
         """
-        backoff, most, timeouts = Backoff(timeout), len(self.indexes), 0
+        backoff, size = Backoff(timeout), PieceSize()
         while self.indexes:
-            before, is_whole, self._timed_out = len(self.indexes), most >= len(self.indexes), False
-            await self._attempt_first(most, transport, patient)
+            before, is_whole = len(self.indexes), size.most >= len(self.indexes)
+            await self._attempt_first(size, transport, patient)
             if len(self.indexes) < before:
-                backoff, timeouts = Backoff(timeout), 0
-            elif self._timed_out and (timeouts := timeouts + 1) > 1:
-                most = max(1, min(most, before) // 2)
+                backoff = Backoff(timeout)
             if self.obstacle is None:
-                most += 1 + most // 4
-            elif await transport.pause(self.obstacle, backoff, self.retry_after):
+                continue
+            if await transport.pause(self.obstacle, backoff, self.retry_after):
                 # A dead partition's events stay in front, and must not keep the others from being sent.
-                most = most if self._timed_out else min(2 * most, before)
+                size.most = size.most if self.timed_out else min(2 * size.most, before)
             elif not is_whole:
-                most = before
+                size.most = before
             else:
                 message = f"{len(self.indexes):,} events are not confirmed: {self.obstacle}"
                 raise Undelivered(message, self.unsent()) from self.obstacle
         return self.delivery
 
-    async def _attempt_first(self, count: int, transport: Transport, patient: bool) -> None:
-        if count >= len(self.indexes):
-            return await self.attempt(transport, patient)
+    async def attempt_in_pieces(self, size: PieceSize, transport: Transport) -> None:
+        """One patient try for each advertiser, which ends with the first piece that leaves some of its events over.
+
+        All have a share of each piece, so that those of a dead partition keep no other from being sent.
+        """
+        if size.most >= len(self.indexes):
+            return await self._attempt_piece(size, transport, patient=True)
+        events = dict(zip(self.indexes, self.unsent(), strict=True))
+        by_advertiser: dict[bytes, list[int]] = {}
+        for index, event in events.items():
+            by_advertiser.setdefault(advertiser_of(event), []).append(index)
+        lines, left, hindrance = [*by_advertiser.values()], set[int](), None
+        while lines:
+            share = math.ceil(size.most / len(lines))
+            self._select(events, (index for line in lines for index in line[:share]))
+            self.answered = False
+            await self._attempt_piece(size, transport, patient=True)
+            hindrance = (self.obstacle, self.retry_after) if self.obstacle else hindrance
+            left.update(self.indexes)
+            for line in lines:
+                if not left.isdisjoint(line[:share]):
+                    left.update(line[share:])
+            lines = [line[share:] for line in lines if len(line) > share and line[share] not in left]
+        self._select(events, left)
+        self.obstacle, self.retry_after = hindrance or (None, 0.0)
+
+    def _select(self, events: Mapping[int, bytes], indexes: Iterable[int]) -> None:
+        self.indexes = sorted(indexes)
+        self.body = b"\n".join([events[index] for index in self.indexes])
+
+    async def _attempt_first(self, size: PieceSize, transport: Transport, patient: bool) -> None:
+        if (count := size.most) >= len(self.indexes):
+            return await self._attempt_piece(size, transport, patient)
         events, indexes = self.unsent(), self.indexes
         self.body, self.indexes = b"\n".join(events[:count]), indexes[:count]
         try:
-            await self.attempt(transport, patient)
+            await self._attempt_piece(size, transport, patient)
         finally:
             self.body = b"\n".join([*self.unsent(), *events[count:]])
             self.indexes = [*self.indexes, *indexes[count:]]
+
+    async def _attempt_piece(self, size: PieceSize, transport: Transport, patient: bool) -> None:
+        sent = len(self.indexes)
+        await self.attempt(transport, patient)
+        size.note(sent, len(self.indexes), self.timed_out)
 
     async def attempt(self, transport: Transport, patient: bool = False, hurried: bool = False) -> None:
         """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token.
@@ -153,7 +189,7 @@ class Parcel:
         If `patient`, an answer that suggests a wrong address is an obstacle too: a proxy may give it for a moment.
         If `hurried`, it doesn't wait for a partition that takes much longer than usual.
         """
-        self.retry_after, self.is_cut_short = 0.0, False
+        self.retry_after, self.is_cut_short, self.timed_out = 0.0, False, False
         try:
             await self._post(transport, transport.haste.wait if hurried else None)
         except TooLarge as error:
@@ -185,8 +221,8 @@ class Parcel:
         if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
             raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
         self.answered, self.is_cut_short = True, bool(wait and outcomes.unconfirmed)
-        self._timed_out = bool(outcomes.unconfirmed)
-        self.in_doubt |= self._timed_out
+        self.timed_out = bool(outcomes.unconfirmed)
+        self.in_doubt |= self.timed_out
         if (outcomes.saved or outcomes.pending) and not (self.is_cut_short or request.in_doubt):
             transport.haste.note(time.monotonic() - began, is_complete=not again)
         events = self.unsent() if again or outcomes.rejected else []
@@ -220,4 +256,5 @@ class Parcel:
         self.body = b"\n".join(half.body for half in halves)
         self.indexes = [index for half in halves for index in half.indexes]
         self.answered = all(half.answered for half in halves)
+        self.timed_out = any(half.timed_out for half in halves)
         self.is_cut_short = any(half.is_cut_short for half in halves)

@@ -31,6 +31,7 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
+from kestrel.client.pieces import PieceSize
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.resting import Rest, advertiser_of
 from kestrel.client.syncing import Syncs
@@ -105,12 +106,15 @@ class AsyncSender:
         self._rest = Rest()
         self._pending: set[Batch] = set()
         self._pending_count = 0
+        self._copied_count = 0
+        """Events that are in two backlogs, until their copies are synced."""
         self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
         self._syncs = Syncs(self._backlogs, self._lock)
         self._collecting = asyncio.Lock()
         self._receipts = Receipts(transport, timeout)
         self._saved = self._rejected = self._flushing = 0
         self._retry_at = dict.fromkeys(self._backlogs, 0.0)
+        self._piece_sizes: dict[Backlog, PieceSize] = {}
         self._obstacle: Exception | None = None
         self._failure: BaseException | None = None
         self.closed = False
@@ -125,7 +129,7 @@ class AsyncSender:
     @property
     def stats(self) -> SenderStats:
         with self._lock:
-            waiting = sum(backlog.count for backlog in self._backlogs) - self._pending_count
+            waiting = sum(backlog.count for backlog in self._backlogs) - self._pending_count - self._copied_count
             return SenderStats(waiting, self._pending_count, self._saved, self._rejected)
 
     def offer(self, event: Event) -> bool:
@@ -303,7 +307,10 @@ class AsyncSender:
         events, resting = self._rest.divide(events, sent_at) if backlog is self._fresh else (events, [])
         parcel = Parcel.of(events)
         if events:
-            await parcel.attempt(self._transport, patient=True, hurried=hurried)
+            if backlog is self._fresh:
+                await parcel.attempt(self._transport, patient=True, hurried=hurried)
+            else:
+                await parcel.attempt_in_pieces(self._piece_sizes.setdefault(backlog, PieceSize()), self._transport)
             self._obstacle = parcel.obstacle
         left = parcel.unsent()
         progressed = len(left) < len(events) or not events or (backlog is self._retries and parcel.answered)
@@ -326,6 +333,8 @@ class AsyncSender:
         else:
             damaged = [each for _, damaged in contents for each in damaged]
             await self._settle(self._sort_out(backlog, parcel, resting), backlog, batches, events, parcel, damaged)
+        if not backlog.count:
+            self._piece_sizes.pop(backlog, None)
         if sleeps:
             await asyncio.sleep(delay)
 
@@ -347,14 +356,17 @@ class AsyncSender:
                 log.exception("on_rejected failed for %r", rejection)
         with self._lock:
             copies = [(target, target.hold(left, batches)) for target, left in sorted_out.items() if left]
+            self._copied_count += (copied := sum(copy.count for _, copy in copies))
         try:
             synced = not copies or await self._sync()
         except asyncio.CancelledError:
             with self._lock:  # The originals are still there.
+                self._copied_count -= copied
                 for target, copy in copies:
                     target.drop(copy)
             raise
         with self._lock:
+            self._copied_count -= copied
             for target, copy in copies:
                 if not synced:
                     target.keep_files(copy, batches)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from kestrel.client.backoff import Backoff
+from kestrel.client.pieces import PieceSize
 from kestrel.client.resting import advertiser_of
 from kestrel.limits import EVENTS_IN_BODY
 from kestrel.loading.loader import BODY_BYTES
@@ -45,6 +46,8 @@ class Refused(Generic[T]):
     def __init__(self) -> None:
         self._lines: dict[bytes, _Line[T]] = {}
         """The one that has waited longest for a try is first."""
+        self._size = PieceSize()
+        """It leaves out the single events of stuck lines, or a dead partition would keep it small."""
         self.memory = 0
 
     def __bool__(self) -> bool:
@@ -84,19 +87,26 @@ class Refused(Generic[T]):
     def take(self, now: float) -> list[Held[T]]:
         """One request's events, which must then be given to `settle`."""
         taken: list[Held[T]] = []
-        room = BODY_BYTES
+        room, places = BODY_BYTES, self._size.most
         for advertiser in [name for name, line in self._lines.items() if not line.in_flight and line.due <= now]:
             if room <= 0 or len(taken) == EVENTS_IN_BODY:
                 break
+            if not (most := 1 if self._lines[advertiser].is_stuck else places):
+                continue
             line = self._lines[advertiser] = self._lines.pop(advertiser)
-            while line.waiting and room > 0 and len(taken) < EVENTS_IN_BODY and not (line.is_stuck and line.in_flight):
+            while line.waiting and room > 0 and len(taken) < EVENTS_IN_BODY and line.in_flight < most:
                 taken.append(held := line.waiting.popleft())
                 room, line.in_flight = room - len(held.event) - 1, line.in_flight + 1
+            places -= 0 if line.is_stuck else line.in_flight
         return taken
 
-    def settle(self, taken: list[Held[T]], left: Iterable[int], now: float, retry_after: float) -> list[Held[T]]:
+    def settle(
+        self, taken: list[Held[T]], left: Iterable[int], now: float, retry_after: float, timed_out: bool = False
+    ) -> list[Held[T]]:
         """`left` has the indexes of those that need another try. Returns the others."""
         again = set(left)
+        if piece := {index for index, held in enumerate(taken) if not self._lines[held.advertiser].is_stuck}:
+            self._size.note(len(piece), len(piece & again), timed_out)
         ended = [held for index, held in enumerate(taken) if index not in again]
         self.memory -= sum(held.memory for held in ended)
         for index in sorted(again, reverse=True):
@@ -112,4 +122,6 @@ class Refused(Generic[T]):
                 line.due = now + line.backoff.next_delay(retry_after)
             elif not line.waiting:
                 del self._lines[advertiser]
+        if not self._lines:
+            self._size = PieceSize()
         return ended

@@ -334,7 +334,7 @@ class Relay:
                 continue
             parcel, origins = Parcel.of([held.event for held in taken]), [held.origin for held in taken]
             await self._get_answer(parcel, origins.__getitem__)
-            ended = self._refused.settle(taken, parcel.indexes, time.monotonic(), parcel.retry_after)
+            ended = self._refused.settle(taken, parcel.indexes, time.monotonic(), parcel.retry_after, parcel.timed_out)
             for held in ended:
                 held.origin.span.refused -= 1
             for partition in {held.origin.span.partition for held in ended}:
