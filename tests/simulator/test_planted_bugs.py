@@ -5,7 +5,7 @@ from tests.simulator.oracle import Broken
 from tests.simulator.run import simulate
 
 SEEDS = 200
-FIRST_SEED = {"no_fence": 14, "believing_the_leaders_monotonic_clock": 63}
+FIRST_SEED = {"no_fence": 35, "believing_the_leaders_monotonic_clock": 63}
 """Few seeds catch these, and trying all earlier ones takes minutes. An outdated entry costs only time."""
 
 
