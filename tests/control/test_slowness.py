@@ -27,6 +27,7 @@ class Machine:
     starved_s: float = 0.0
     sync_s: float | None = 0.005
     side: int = 0
+    stopped_until: float = 0.0
     comparison: Comparison = field(default_factory=Comparison)
 
 
@@ -61,11 +62,18 @@ class Fleet:
             action(*arguments)
         self.now = end
 
+    def stall(self, indexes, stop_s, run_s):
+        self.set(indexes, stopped_until=self.now + stop_s)
+        self.run(stop_s + run_s)
+
     def _later(self, delay_s, action, *arguments):
         heapq.heappush(self._due, (self.now + delay_s, next(self._order), action, arguments))
 
     def _tick(self, index, late_s, computed_s):
         machine, before = self.machines[index], self.slow.get(index)
+        if (left_s := machine.stopped_until - self.now) > 0:
+            left_s += self._random.uniform(0.001, 0.01)
+            return self._later(left_s, self._tick, index, late_s + left_s, computed_s)
         for name in machine.comparison.tick(Tick(self.now, late_s, computed_s, machine.sync_s)):
             self.pings += 1
             self._send(index, int(name), self._answer, Ping(self.now))
@@ -78,7 +86,9 @@ class Fleet:
     def _send(self, sender, receiver, action, message):
         source, target = self.machines[sender], self.machines[receiver]
         if source.side == target.side:
-            waits_s = self._random.uniform(0, target.work_s + target.starved_s)
+            waits_s = self._random.uniform(0, target.work_s + target.starved_s) + max(
+                0, target.stopped_until - self.now
+            )
             self._later(source.delay_s + waits_s, action, sender, receiver, message)
 
     def _answer(self, sender, receiver, ping):
@@ -119,6 +129,35 @@ def test_what_all_suffer_moves_nothing(fault, size):
         fleet.set(range(size), **fault)
         fleet.run(20)
         assert not fleet.changes and not fleet.cut_off
+
+
+STALLS = [(1.7, 0.5), (1.5, 0.4), (0.7, 0.8), (1.9, 2)]
+
+
+@pytest.mark.parametrize("stall", STALLS, ids=str)
+@pytest.mark.parametrize("size", [3, 6])
+def test_a_machine_is_slow_from_its_third_stall_on(stall, size):
+    for seed in range(10):
+        fleet = Fleet(size, seed)
+        for count in range(1, 20):
+            fleet.stall([1], *stall)
+            assert fleet.slow == ({1: Resource.PROCESSOR} if count >= 3 else {})
+        fleet.run(HOLD_S + 2)
+        assert len(fleet.changes) == 2 and not fleet.slow
+
+
+@pytest.mark.parametrize(
+    ("stall", "stalling", "starved_s"),
+    [*itertools.product(STALLS, [[0, 1, 2]], [0, 0.1]), ((0.7, 0.8), [1], 0.1), ((1.9, 2), [1], 0.1)],
+    ids=str,
+)
+def test_stalls_move_nothing_if_the_peers_stall_too_or_all_are_starved(stall, stalling, starved_s):
+    for seed in range(10):
+        fleet = Fleet(3, seed)
+        fleet.set(range(3), starved_s=starved_s)
+        for _ in range(20):
+            fleet.stall(stalling, *stall)
+        assert not fleet.changes
 
 
 @pytest.mark.parametrize("busy", [[0], [1, 2, 3, 4, 5]])

@@ -27,6 +27,8 @@ _RELAPSE_S = 600.0
 _WINDOW = 8
 _PAUSE_S = 0.5
 _AFTER_PAUSE_S = 10.0
+_STALLS, _STALLS_WITHIN_S = 3, 10.0
+"""So many pauses earn a leader grace, so its followers would wait out each further one."""
 _FED = 1 / 3
 """A node whose processes get this much of a core is late for its own work, and for the kernel's that comes with it."""
 _MISSED = 5
@@ -118,6 +120,7 @@ class Comparison:
         """Also while it was fed. Else of peers that share a core, one with just under a third would look slow."""
         self._harmed_at: dict[Resource, float] = {}
         """Since when each resource has had a harmful wait among those that are judged."""
+        self._stalls: deque[Tick] = deque(maxlen=_STALLS)
         self._turn = 0
         self._hold_s = HOLD_S
         self._slow_until = self._syncs_void_until = float("-inf")
@@ -146,6 +149,8 @@ class Comparison:
         starved = tick.computed_s < _FED * (tick.planned_s + tick.late_s)
         self._core_waits.append(max(0.0, tick.late_s - tick.computed_s))
         waits = {Resource.PROCESSOR: self._core_waits[-1] if starved else 0.0}
+        if waits[Resource.PROCESSOR] > _PAUSE_S:
+            self._stalls.append(tick)
         if heard:
             waits[Resource.NETWORK] = max(0.0, median_low(trip_s for trip_s, _ in heard) - max(self._lates))
         if tick.late_s > _PAUSE_S:  # A sync that was under way has the pause in its time, and so has their mean.
@@ -159,7 +164,7 @@ class Comparison:
         harmless_s = TOLERANCES[Resource.NETWORK].harmless_s
         amiss = any(peer.is_overdue(tick.now) or peer.trip_s > harmless_s for peer in self._peers.values())
         amiss = amiss or any(wait_s > TOLERANCES[resource].harmless_s for resource, wait_s in waits.items())
-        if names and not amiss:
+        if names and not (amiss or self._has_stalled_again(tick.now)):
             self._turn += 1
             names = [names[self._turn % len(names)]]
         for peer in map(self._peers.__getitem__, names):
@@ -169,6 +174,7 @@ class Comparison:
 
     def _judge(self, pongs: Sequence[Pong], now: float) -> None:
         symptom = next(filter(None, [self._symptom(resource, pongs, now) for resource in Resource]), None)
+        symptom = symptom or self._stalling(pongs, now)
         if symptom and not self.slow:
             if 2 * (1 + sum(pong.slow for pong in pongs)) > 1 + len(pongs):
                 return  # Most machines must be left to do the work.
@@ -178,6 +184,22 @@ class Comparison:
             self._slow_until = now + self._hold_s
         elif now >= self._slow_until:
             self.slow = None
+
+    def _has_stalled_again(self, now: float) -> bool:
+        """Only while peers that shared the last pause still have it in their windows."""
+        if len(stalls := self._stalls) < _STALLS:
+            return False
+        return stalls[-1].now < stalls[0].now + _STALLS_WITHIN_S and now < stalls[-1].now + _WINDOW * TICK_S / 2
+
+    def _stalling(self, pongs: Sequence[Pong], now: float) -> Symptom | None:
+        """A whole pause is one tick, which `_symptom` forgives. Pauses count only if the peers have cores to spare."""
+        if not self._has_stalled_again(now):
+            return None
+        last, resource = self._stalls[-1], Resource.PROCESSOR
+        theirs = [pong.worst.get(resource, 0.0) for pong in pongs if pong.sent > last.now + TICK_S / 2]
+        if len(theirs) < 2 or median_high(theirs) > TOLERANCES[resource].harmless_s:
+            return None
+        return Symptom(resource, last.late_s, median_high(theirs))
 
     def _symptom(self, resource: Resource, pongs: Sequence[Pong], now: float) -> Symptom | None:
         harmless_s, ticks, forgiven = TOLERANCES[resource]
