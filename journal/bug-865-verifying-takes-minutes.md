@@ -2,7 +2,7 @@
 
 - **Found by:** the history check, twice: seed 5 with `--etcd --spread --partitions 2 --rate 1000 --faults disasters --duration 1700`.
 - **How it showed:** once the load had ended, 20 calls of `verify` took from under 1 s to 66 s. Three got no answer in 120 s, and four more were cut off. So the check never read five advertisers' logs.
-- **Cause:** each adjusted period was recounted by itself. Late events make small archives span many minutes, so each of 30 periods read much the same 140 files, in six passes. Six such invoices shared one worker, which got under half of a core on a busy machine.
+- **Cause:** each adjusted period was recounted by itself. Late events make small archives span many minutes, so each of 30 periods read much the same 140 files, in six passes. Six such invoices share one worker, which gets under half of a core on a busy machine. A third run, made for the profile, had no timeout: its slowest call took 39 s.
 - **Fix:** periods that follow each other are recounted together, up to about 500,000 records. Each still gets the samples of a recount of its own, and is compared by itself. If some have expired, the run is halved until only those are left out.
 
   | Seconds of CPU for those six invoices, on a backup from the end of the run | One measurement each |

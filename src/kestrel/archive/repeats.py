@@ -103,12 +103,16 @@ def suspects(keys: Keys) -> Integers:
     return hashes.repeated()
 
 
-def is_unjudged(parts: Sequence[Part], schedule: Schedule) -> bool:
-    """Whether their `duplicate` column won't do: it was written while a file was absent, or by another identity."""
+def is_unjudged(selection: Selection, parts: Sequence[Part], schedule: Schedule) -> bool:
+    """Whether their `duplicate` column won't do: it was written while a file was absent, or by another identity.
+
+    Only the selected minutes count. A part may also hold expired ones, whose definition may be uninstalled.
+    """
     if not all(part.group.definition for part in parts):
         return True
     start, end = min((part.group.start for part in parts), default=0), max((p.group.end for p in parts), default=0)
-    return bool(own_ranges(schedule, start, end))
+    edges = selection.minutes.edges
+    return bool(edges and own_ranges(schedule, max(start, edges[0]), min(end, edges[-1])))
 
 
 def find_duplicates(

@@ -127,7 +127,7 @@ def _recount(store: FileStore, job: Unfinished) -> dict[str, Parts]:
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
     parts, sides = selection.parts(store, job.files), []
     for schedule in job.schedule, [(0, epoch)]:
-        afresh = is_unjudged(parts, schedule)
+        afresh = is_unjudged(selection, parts, schedule)
         verdicts = find_duplicates(store, job.settings, job.files, selection, schedule) if afresh else None
         sides.append(count_parts(Counter(), selection, parts, schedule, verdicts)[0])
     return _differences(*sides)

@@ -22,7 +22,7 @@ def scan(store: FileStore, task: Task) -> Found:
     advertisers = None if question.advertiser is None else [question.advertiser]
     selection = Selection(Minutes(question.start, question.end), 0, task.through, advertisers)
     parts = selection.parts(store, task.files)
-    unjudged = is_unjudged(parts, schedule)
+    unjudged = is_unjudged(selection, parts, schedule)
     verdicts = find_duplicates(store, task.settings, task.files, selection, schedule) if unjudged else None
     # A count doesn't depend on which clicks exceed the cap, but a publisher's or an address's share of it does.
     batches = read_all(selection, parts, verdicts, caps_clicks(schedule))

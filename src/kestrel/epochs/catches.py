@@ -72,7 +72,7 @@ def try_rules(store: FileStore, trial: Trial) -> Catches:
 def _catch(store: FileStore, trial: Trial, schedule: Schedule) -> Caught:
     selection, catcher = Selection(Minutes(trial.start, END_OF_TIME)), Catcher()
     parts, traffic = selection.parts(store, trial.files), Caught()
-    afresh = is_unjudged(parts, schedule)
+    afresh = is_unjudged(selection, parts, schedule)
     verdicts = find_duplicates(store, trial.settings, trial.files, selection, schedule) if afresh else None
     for part in parts:
         events, original = read_originals(selection, part, verdicts)

@@ -172,6 +172,9 @@ class State:
         self.is_opening = False
         """That was only a plugin which is loading its data, as it does on every replica."""
         self.dropped_lists: list[str] = []
+        self._plugins: set[str] = set()
+        self._plugin_dropped = 0
+        """Where one was last needed. A step is due, since replicas that restart from an older checkpoint need it."""
         self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
         self._late: list[tuple[int, int]] = []
@@ -566,7 +569,8 @@ class State:
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
         due = max(through.time - marks[0].time, waited_ms) >= self._step_interval() or timeline.spread.retiring
-        if due or timeline.deferred or self.unarchived_bytes > STEP_BYTES or timeline.archived < timeline.configured:
+        has_changed = timeline.archived < max(timeline.configured, self._plugin_dropped)
+        if due or timeline.deferred or self.unarchived_bytes > STEP_BYTES or has_changed:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
 
@@ -603,7 +607,11 @@ class State:
     def _review_epochs(self) -> None:
         timeline, self.shortage, self.is_opening = self.timeline, "", False
         self.dropped_lists = list(timeline.dropped_lists())
-        self.able = self._supports(timeline.judging_epochs())
+        self.able = self._supports(judging := list(timeline.judging_epochs()))
+        plugins = {name for epoch in judging for name in (epoch.plugin, *epoch.rules.custom) if name}
+        if self._plugins - plugins:
+            self._plugin_dropped = timeline.position
+        self._plugins = plugins
         self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
         if timeline.pending and timeline.pending.screened and timeline.pending.epoch.needs_screening():

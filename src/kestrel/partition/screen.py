@@ -161,7 +161,7 @@ class Screen:
                 epoch.number, Rules(custom=custom), (piece if has_identity else without_plugin(piece)).definition
             )
 
-        earlier = tuple((until, bare(piece)) for until, piece in epoch.earlier)
+        earlier = tuple((until, bare(piece)) for until, piece in epoch.earlier if start < until)
         exempt = tuple(Exemption(rule, 0, END_OF_LOG, 0, END_OF_TIME) for rule in sorted(suspended))
         exempt += tuple(each for each in lasting if each.rule not in suspended)
         result = replace(bare(epoch), earlier=earlier, exempt=exempt)

@@ -75,7 +75,7 @@ class LateRecords:
             files, verdicts = list(self._files.values()), None
             parts = earlier.parts(self._store, files)
             with blaming(late, clicks, CAP, self._margin):
-                if is_unjudged(parts, schedule):
+                if is_unjudged(earlier, parts, schedule):
                     verdicts = find_duplicates(self._store, self._settings, files, earlier, schedule)
                 prime_parts(counter, earlier, parts, schedule, verdicts)
         with blaming(late, clicks, "", self._margin):

@@ -262,13 +262,14 @@ def _count(
     schedule, counter, after = [(0, epoch)], Catcher() if explain else Counter(), selection.after
     parts = selection.parts(store, [file for file in files if file.share in shares])
     verdicts = None
-    if is_unjudged(parts, schedule):
+    if is_unjudged(selection, parts, schedule):
         verdicts = find_duplicates(store, settings, files, _narrow(selection, parts) if after else selection, schedule)
     if after and caps_clicks(schedule) and None in shares:
         clicks = _narrow(selection, [part for part in parts if part.group.clicks])
         earlier = replace(clicks, after=0, through=after, only_clicks=True)
         counted = earlier.parts(store, [file for file in files if file.share is None])
-        again = find_duplicates(store, settings, files, earlier, schedule) if is_unjudged(counted, schedule) else None
+        afresh = is_unjudged(earlier, counted, schedule)
+        again = find_duplicates(store, settings, files, earlier, schedule) if afresh else None
         prime_parts(counter, earlier, counted, schedule, again)
     counts, events = count_apart(counter, batches_of(selection, parts, schedule, verdicts), schedule)
     return counts, events, counter.caught if isinstance(counter, Catcher) else {}

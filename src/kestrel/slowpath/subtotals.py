@@ -65,7 +65,7 @@ def _archived(
     start, end, through = scope
     selection = Selection(Minutes(start, end), through=through)
     parts = selection.parts(store, [file for file in files if file.share in shares])
-    again = own_ranges(schedule, start, end) or is_unjudged(parts, schedule)
+    again = own_ranges(schedule, start, end) or is_unjudged(selection, parts, schedule)
     verdicts = find_duplicates(store, settings, files, selection, schedule) if again else None
     return (batch for part in parts if len((batch := read_originals(selection, part, verdicts))[0]))
 

@@ -63,7 +63,7 @@ class History:
         return _VERDICTS.take(np.where(duplicate, 2, marks != 0)), pa.array(explainer.rules, pa.string()).take(marks)
 
     def _afresh(self, selection: Selection, schedule: Schedule) -> Verdicts:
-        if not is_unjudged(selection.parts(self.store, self.files), schedule):
+        if not is_unjudged(selection, selection.parts(self.store, self.files), schedule):
             return None
         return find_duplicates(self.store, self.settings, self.files, selection, schedule)
 
