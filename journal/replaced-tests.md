@@ -117,3 +117,7 @@ A model that wrote none of the changes read each one. No limit, load or seed was
 | `6678d206`: the fake log in `test_overload_spares_others.py` gains `base=0` | **As strict.** The product now reads that field. At 0 it never gives the fold up, and the assertions are the same. |
 | `test_delivery.py`, `test_arrivals.py`, `test_placement.py` and `test_cut_from_the_store.py` | **Stricter.** They only gain tests. |
 | `21721d37`: the mark of bug 868 in `tests/spread.py` | Not judged here |
+
+## The simulated fleet's sender
+
+[Bug 956](bug-956-simulated-sender-keeps-its-series.md) gives each attempt in `tests/simulator/fleet/traffic.py` a new series, as a gateway's resend has. Limits, loads, seeds and assertions are the same. Only its author has checked that so far.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from unittest.mock import patch
 
 import pytest
@@ -140,6 +141,31 @@ def test_no_answer_passes_over_the_events_of_forgotten_stripes(stripes_before, i
     simulate(SEED, story)
 
 
+def errors_logged_in(story):
+    with patch.object(logging.Logger, "error") as error:
+        simulate(SEED, story)
+    return [each.args[0] % each.args[1:] for each in error.call_args_list]
+
+
+def test_a_question_from_before_a_step_logs_no_loss():
+    """A deposed leader asks one when it wakes."""
+
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(1)
+        home = scene.leader.partitions[scene.number]
+        async with home.stepping:
+            await scene.send("a")
+            outdated = Gatherer(scene.leader, home)._request(*scene.timeline.spread.seats())
+        await home.archive_all_written()
+        await asyncio.sleep(1)
+        report = await call(world, "client", world.routes[outdated.stripe.number].leader, outdated, 2)
+        assert report.stretch.lost
+        await scene.end_with(1)
+
+    assert not errors_logged_in(story)
+
+
 def test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost():
     async def story(world):
         scene = SpreadScene(world)
@@ -158,7 +184,7 @@ def test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost():
         await scene.until(scene.closes_at + 47_000)
         await scene.end_with(2)
 
-    simulate(SEED, story)
+    assert sum("are lost" in line for line in errors_logged_in(story)) == 1
 
 
 def test_a_stripes_worker_does_not_go_on_from_a_step_that_its_home_has_forgotten():

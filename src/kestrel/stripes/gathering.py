@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Sequence
 from copy import copy
 from typing import NamedTuple
@@ -26,6 +27,8 @@ from kestrel.timeline.records import Announced, Gathered, Passed, Released
 from kestrel.timeline.stripes import Seat, Stamp, Stretch
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
+
+logger = logging.getLogger(__name__)
 
 DUTY = "gathering stripes"
 EVERY_S = 2 * TICK_S
@@ -125,7 +128,12 @@ class Gatherer:
             self._busy_until = adding_from + 2 * EVERY_S
         if switching != self._rounds.switching:
             return False
-        return await partition.propose(record, 1 + events) and is_complete
+        if not await partition.propose(record, 1 + events):
+            return False
+        for each in record.stretches:
+            if each.lost:  # Only the commit shows it: a deposed leader's outdated question gets such an answer too.
+                logger.error("partition %d: positions %s of log %d are lost", partition.number, each.lost, each.stripe)
+        return is_complete
 
     def _request(self, seat: Seat) -> AskStretch:
         timeline = self._partition.timeline

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 from collections.abc import Iterator
 from functools import partial
 from weakref import WeakKeyDictionary
@@ -26,8 +25,6 @@ from kestrel.stripes.messages import AskStretch, Report
 from kestrel.stripes.rules import Batch, Rules, RulesFailHere
 from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
-
-logger = logging.getLogger(__name__)
 
 DUTY = "reporting to its partition"
 FAILING_S = 5.0
@@ -149,8 +146,6 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     through = max(after, end.position)
     # A home that has forgotten a step has gone back, even if nothing else shows it.
     dropped = request.stripe.lost_by_dropping(state.timeline.archived)
-    if dropped and not broken:
-        logger.error("log %d: its home has forgotten a step, so positions %s are lost", partition.number, dropped)
     stretch = Stretch(
         partition.number,
         after,

@@ -23,6 +23,8 @@ class Traffic:
         self.waits_s = []
         """From each event's first sending until it was saved."""
         self._numbers, self._results = itertools.count(1), defaultdict(asyncio.Queue)
+        self._series = itertools.count()
+        """Each attempt has its own: a node that has sent a part back does so with the rest of its series."""
 
     async def run(self, per_s=1.0, old_share=0.05):
         """Each partition gets one event after another, until this is cancelled."""
@@ -48,7 +50,7 @@ class Traffic:
             node.network.listen(Submitted, self._hear)
             log = log_of(event, chunk.partition, node.view.layout(chunk.partition).stripes)
             if leader := node.leaders.leader_of(log):
-                node.network.send(leader, Submit([replace(part, partition=log)]))
+                node.network.send(leader, Submit([replace(part, partition=log, series=next(self._series))]))
 
         while True:
             await world.on_any_node(submit)
