@@ -46,10 +46,10 @@ async def test_a_gateway_keeps_an_answer_for_as_long_as_its_slow_reader_is_there
     async def call(_, request, *__, **___):
         return answers.take(request.ticket)
 
-    monkeypatch.setattr(held, "FORGET_AFTER_S", 0.06)
+    monkeypatch.setattr(held, "REMIND_EVERY_S", 0.01)
     monkeypatch.setattr(counts.source, "ask", ask)
-    network = SimpleNamespace(call=call, send=lambda _, message: kept.put_nowait(message))
-    node = SimpleNamespace(view=SimpleNamespace(settings=Settings()), network=network, spawn=asyncio.create_task)
+    network = SimpleNamespace(call=call, send=lambda _, message, bulk=False: kept.put_nowait(message))
+    node = SimpleNamespace(view=SimpleNamespace(settings=Settings()), network=network)
     monkeypatch.setattr(counts, "query_of", lambda _: None)
     download = await counts.get(node, SimpleNamespace(advertiser="a", choice=lambda *_: "json"), None, False)
     await anext(download.chunks)

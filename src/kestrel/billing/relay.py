@@ -1,14 +1,16 @@
 """Takes a worker's answer from a leader to a gateway one piece at a time, so that no turn of either loop is long."""
 
 from collections.abc import AsyncGenerator
+from contextlib import AbstractContextManager, nullcontext
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.billing.documents import Pieces
 from kestrel.errors import Overloaded, Unavailable
 from kestrel.http.messages import JSON, Download, Response
 from kestrel.serving.counts import Rest
-from kestrel.serving.held import HeldAnswers
+from kestrel.serving.held import HeldAnswers, reminding
 from kestrel.serving.host import Host
 from kestrel.topics import topic
 
@@ -25,6 +27,14 @@ class ReadPiece(Struct, frozen=True):
     ticket: int
 
 
+@levels.new
+@topic(0x5D17C8B3)
+class KeepPieces(Struct, frozen=True):
+    """Their reader is slow, but still there. Sent at any level, since earlier releases drop it."""
+
+    ticket: int
+
+
 @topic(0xB2AC5F4E)
 class DropPieces(Struct, frozen=True):
     ticket: int
@@ -37,6 +47,7 @@ class Outbox:
         self._name, self._held = node.name, HeldAnswers()
         self.check_room = self._held.check_room
         node.network.handle(ReadPiece, self._read)
+        node.network.listen(KeepPieces, lambda _, message: self._held.keep(message.ticket))
         node.network.listen(DropPieces, lambda _, message: self._held.drop(message.ticket))
 
     def offer(self, advertiser: str, pieces: Pieces) -> Document:
@@ -55,12 +66,18 @@ class Outbox:
 async def fetch(node: Host, document: Document) -> AsyncGenerator[bytes, None]:
     rest = document.rest
     try:
-        yield document.first
-        if rest:
-            for _ in range(rest.pieces):
-                yield await node.network.call(rest.node, ReadPiece(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
+        with keeping(node, document):
+            yield document.first
+            if rest:
+                for _ in range(rest.pieces):
+                    yield await node.network.call(rest.node, ReadPiece(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
     finally:
         drop(node, document)
+
+
+def keeping(node: Host, document: Document) -> AbstractContextManager[None]:
+    rest = document.rest
+    return reminding(node.network, rest.node, KeepPieces(rest.ticket)) if rest else nullcontext()
 
 
 def drop(node: Host, document: Document) -> None:

@@ -128,7 +128,7 @@ class Network:
             return await self._call_self(topic, request, timeout)
         return await self._link(node, bulk).call(topic, _encode(request), reply_type, timeout)
 
-    def send(self, node: str, message: object) -> None:
+    def send(self, node: str, message: object, bulk: bool = False) -> None:
         """One-way and ordered, but dropped while the peer is down or its buffer is full, or if it is too large."""
         if node == self.name:
             return self._loopback.send(message)
@@ -138,7 +138,7 @@ class Network:
             self.counters.messages_dropped += 1
             log.error("a %s for %s was dropped: %s", type(message).__name__, node, str(error) or "out of memory")
         else:
-            self._link(node, False).send(topic_of(type(message)), body)
+            self._link(node, bulk).send(topic_of(type(message)), body)
 
     def _connected(self) -> None:
         for observer in self._connect_observers:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import lru_cache
 from typing import Annotated
@@ -206,20 +205,15 @@ async def get(
         (response := answer.stamp()).restamp = answer.stamp
         return response
 
-    async def keep() -> None:
-        while True:
-            await asyncio.sleep(held.FORGET_AFTER_S / 6)
-            node.network.send(rest.node, KeepRest(rest.ticket))
-
     async def pieces() -> AsyncIterator[bytes]:
-        keeping = node.spawn(keep())
+        network = node.network
         try:
-            yield b""
-            for left in reversed(range(rest.pieces)):
-                piece = await node.network.call(rest.node, ReadRest(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
-                yield answer.further(piece, not left)
+            with held.reminding(network, rest.node, KeepRest(rest.ticket)):
+                yield b""
+                for left in reversed(range(rest.pieces)):
+                    piece = await network.call(rest.node, ReadRest(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
+                    yield answer.further(piece, not left)
         finally:
-            keeping.cancel()
-            node.network.send(rest.node, DropRest(rest.ticket))
+            network.send(rest.node, DropRest(rest.ticket))
 
     return Download(pieces(), stamp=answer.stamp)

@@ -1,17 +1,37 @@
 """The pieces of large answers, kept at the node that made them until their gateways have fetched them."""
 
 import asyncio
+import contextlib
 import secrets
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from kestrel import limits
 from kestrel.errors import Overloaded, Unavailable
 from kestrel.net.callers import Caller, current_caller
+from kestrel.net.rpc import Network
 
 FORGET_AFTER_S = 2 * limits.STALLED_READER_S
+REMIND_EVERY_S = FORGET_AFTER_S / 6
 _SHARES = 4
+
+
+@contextlib.contextmanager
+def reminding(network: Network, holder: str, reminder: object) -> Iterator[None]:
+    """The gateway's side. It uses the link that fetches pieces, since closing that as idle would look like leaving."""
+
+    def remind() -> None:
+        nonlocal timer
+        network.send(holder, reminder, bulk=True)
+        timer = loop.call_later(REMIND_EVERY_S, remind)
+
+    loop = asyncio.get_running_loop()
+    timer = loop.call_later(REMIND_EVERY_S, remind)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 @dataclass(slots=True)

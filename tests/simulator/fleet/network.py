@@ -42,8 +42,8 @@ class Network:
     def drop_peers_below(self, level):
         pass
 
-    def send(self, node, message):
-        self._carry(node, False, lambda to: to.listeners[type(message)](Session(to, self.name), message))
+    def send(self, node, message, bulk=False):
+        self._carry(node, bulk, lambda to: to.listeners[type(message)](Session(to, self.name), message))
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
         world, reply = self._world, self._world.loop.create_future()

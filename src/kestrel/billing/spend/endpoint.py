@@ -132,6 +132,8 @@ class _Body:
 
     async def rest(self, node: Host, held: contextlib.ExitStack) -> AsyncIterator[bytes]:
         with held:
+            for answer in self._answers:  # Each waits until those before it have been read.
+                held.enter_context(relay.keeping(node, answer.spend.advertisers))
             yield b""
             for index, answer in enumerate(each for each in self._answers if each.spend.advertisers.first):
                 if index:
