@@ -22,7 +22,7 @@ from kestrel.epochs.editing import Edited
 from kestrel.epochs.holding import require_lists
 from kestrel.epochs.host import Host
 from kestrel.epochs.measures import check_measures
-from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rules_since
+from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rule_sets, rules_since
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime, with_open_minutes
 from kestrel.epochs.undo import Beginnings
@@ -77,8 +77,7 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     new = edited.new
     history = await _admit(node, new, earlier)
     order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit)
-    edit = order.edit
-    past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
+    past = (await asyncio.to_thread(rule_sets, order, earlier)).values()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
         if epoch.rules.custom or epoch.plugin:
             # Live events would wait for it in the lane that screens them.
