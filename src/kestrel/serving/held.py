@@ -20,6 +20,7 @@ _SHARES = 4
 @contextlib.contextmanager
 def reminding(network: Network, holder: str, reminder: object) -> Iterator[None]:
     """The gateway's side. It uses the link that fetches pieces, since closing that as idle would look like leaving."""
+    timer: asyncio.TimerHandle
 
     def remind() -> None:
         nonlocal timer
