@@ -44,6 +44,8 @@ async def _ask(network: Network, ref: FileRef, node: str) -> list[str]:
         try:
             sizes = await network.call(node, AskUnfinished(ref), dict[str, int], _ASK_S)
         except Unreachable:
+            if await network.is_frozen(node):
+                continue
             return []
         except Unconfirmed:
             continue

@@ -12,7 +12,7 @@ from kestrel.net import codec
 from kestrel.net.admission import Admission, Unchecked
 from kestrel.net.callers import Caller, set_caller
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
-from kestrel.net.dial import dial
+from kestrel.net.dial import dial, is_listening
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.session import Session
@@ -108,6 +108,13 @@ class Network:
     def session_with(self, node: str, bulk: bool = False) -> Session | None:
         """None while there is no connection, or the peer is not reading. It dials, and `on_connect` follows."""
         return self._loopback if node == self.name else self._link(node, bulk).session()
+
+    async def is_frozen(self, node: str) -> bool:
+        """For after a failed call: whether there is no session, although the node's kernel takes connections."""
+        try:
+            return self.session_with(node) is None and await is_listening(await self._resolve(node))
+        except (Unreachable, LookupError):
+            return False
 
     def on_connect(self, observer: Callable[[], None]) -> None:
         self._connect_observers.append(observer)

@@ -1,0 +1,13 @@
+# Bug 927: under traffic, `accept-loss` gave up a file that a frozen node held
+
+**Found by** a model that wrote none of the code, in 3 runs of 3. The order got 200, and the thawed node later deleted the last copy.
+
+**Cause.** The fix of bug 822 knew a frozen node by its open connection. Under traffic that node's window fills, and the kernel ends the connection after 2 s. A new one gets no handshake, which counted as a stopped node.
+
+**Fix.** A holder without a session counts as frozen while its port takes connections. The order then gets 409, which names it.
+
+**Rejected.** Requiring a refused connection: a machine that is gone refuses none, so its files could never be given up.
+
+**Cost.** One more connection attempt for each holder that is down. A frozen node whose queue of 4,096 connections has filled counts as down, as one that is cut off does.
+
+**Test.** `tests/storage/test_frozen_holder.py`
