@@ -49,6 +49,13 @@ def labelled(name: str, level: int) -> str:
     return f"{name} (which needs Kestrel {levels.RELEASES[level]} or newer)"
 
 
+class Rotations(Struct, frozen=True):
+    """The fields of `Cluster` that a secret's retirement changes. They also spread with check-ins."""
+
+    secret_proof: str
+    retired: tuple[str, ...]
+
+
 class Cluster(Struct, frozen=True):
     label: str = field(name="id")
     """Its id, and above level 4 the release that it needs. Release 0.4.0 takes that for another cluster, and stops."""
@@ -72,6 +79,10 @@ class Cluster(Struct, frozen=True):
     @property
     def id(self) -> str:
         return self.label.partition(" ")[0]
+
+    @property
+    def rotations(self) -> Rotations | None:
+        return Rotations(self.secret_proof, self.retired) if self.retired else None
 
     def at_newest_level(self) -> "Cluster":
         return replace(self, label=labelled(self.id, levels.NEWEST), level=levels.NEWEST)

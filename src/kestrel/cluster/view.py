@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import xxhash
+from msgspec.structs import replace
 
 from kestrel.cluster import ended, identity, layouts, recovery, revocations
 from kestrel.cluster.checked_store import PROBE, CheckedStore
@@ -29,6 +30,7 @@ from kestrel.cluster.records import (
     Cluster,
     CoordinatorTerm,
     Member,
+    Rotations,
 )
 from kestrel.cluster.sizing import choose_partitions
 from kestrel.errors import Damaged, NotLeader, Unavailable
@@ -244,6 +246,12 @@ class ClusterView:
     def learn_revoked(self, ids: Iterable[str]) -> None:
         """From a node that has seen them in the store."""
         if self._take_revoked(ids):
+            self._notify()
+
+    def learn_rotations(self, told: Rotations | None) -> None:
+        """From a node that has seen them in the store. The retired secrets only grow, so more of them is newer."""
+        if told and {*told.retired} > {*self.cluster.retired}:
+            self.cluster = replace(self.cluster, secret_proof=told.secret_proof, retired=told.retired)
             self._notify()
 
     def revision_of(self, key: str) -> int:

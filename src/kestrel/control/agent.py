@@ -272,6 +272,7 @@ class Control:
         self._hear_of_store(others_have_it=self._view.level >= 6 and not reply.lacks_store)  # Older ones don't say.
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
+        self._view.learn_rotations(reply.rotations)
         return None if reply.lacks_store and not self._view.meta.problem else reply.next_in_s
 
     def _hear_of_store(self, others_have_it: bool) -> None:
@@ -347,6 +348,7 @@ class Control:
             self._untold,
             self.is_cut_from_store,
             self._follower_links.unreached,
+            view.cluster.rotations,
         )
 
     async def _try_store(self, _: TryStore) -> str:

@@ -121,8 +121,9 @@ class Coordinator:
         if message.leaving:
             self._wake.set()
         self._view.learn_revoked(message.revoked)
-        agreed = message.revocations == self._view.revocations
-        return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked), self.lacks_store)
+        self._view.learn_rotations(message.rotations)
+        revoked = None if message.revocations == self._view.revocations else frozenset(self._view.revoked)
+        return CheckedIn(interval_s, revoked, self.lacks_store, self._view.cluster.rotations)
 
     def hear_relayed(self, message: CheckIn) -> None:
         self.roster.hear_relayed(message, interval_for(len(self._voting)), time.monotonic())

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Struct
 
 from kestrel import levels
-from kestrel.cluster.records import Member
+from kestrel.cluster.records import Member, Rotations
 from kestrel.cluster.reports import NodeReport
 from kestrel.topics import topic
 
@@ -29,6 +29,7 @@ class CheckIn(Struct, frozen=True, gc=False):
     """It has lacked the metadata store for a while, and the coordinator has not."""
     unreached: Annotated[tuple[str, ...], levels.NEW] = ()
     """The nodes that follow a log with it, and have not answered it for a while."""
+    rotations: Annotated[Rotations | None, levels.NEW] = None
 
 
 class CheckedIn(Struct, frozen=True, gc=False):
@@ -37,6 +38,7 @@ class CheckedIn(Struct, frozen=True, gc=False):
     """All that the coordinator knows of, if the digests differ."""
     lacks_store: Annotated[bool, levels.NEW] = False
     """It has been unable to use the metadata store for a while. Sent at any level, since earlier releases ignore it."""
+    rotations: Annotated[Rotations | None, levels.NEW] = None
 
 
 @levels.new
