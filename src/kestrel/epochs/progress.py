@@ -224,14 +224,8 @@ async def _forgone(node: Host, request: AskForgone) -> int:
 
 
 async def require_staged_minutes(node: Host, number: int) -> None:
-    """An operator activates what a preview has shown. A partition that doesn't answer holds up no activation."""
-
-    async def ask(partition: int) -> int:
-        with contextlib.suppress(Unavailable):
-            return await node.leaders.call(partition, AskForgone(partition, number), int, ASK_S)
-        return 0
-
-    if until := max(await asyncio.gather(*map(ask, range(node.view.settings.partitions)))):
+    """An operator activates what a preview has shown. Raises `Unavailable` unless every partition answers."""
+    if until := max(await node.leaders.each(lambda partition: AskForgone(partition, number), int)):
         raise Conflict(
             f"epoch {number} has lost its minutes before {format_minute(until)}, since they expired, "
             "so invoices would not get its whole credit; cancel it, and order it again for the minutes that are left"
