@@ -40,12 +40,17 @@ class Backlog:
         self.size = 0
 
     def add(self, event: bytes) -> None:
+        """A signal handler may raise amid this. The event may then be sent or not, and no other is affected."""
         if self._filling is None:
             self._filling = Batch(self._next_number)
             self._next_number += 1
-        self._append(self._filling, event)
-        if self._filling.size >= self._batch_bytes:
+        try:
+            self._append(self._filling, event)
+            if self._filling.size >= self._batch_bytes:
+                self._seal()
+        except BaseException:
             self._seal()
+            raise
 
     @property
     def has_old(self) -> bool:
@@ -118,11 +123,12 @@ class Backlog:
         return [event for batch in batches for event in batch.events]
 
     def _append(self, batch: Batch, event: bytes) -> None:
+        size = len(event)
         self._store(batch, event)
         batch.count += 1
-        batch.size += len(event)
+        batch.size += size
         self.count += 1
-        self.size += len(event)
+        self.size += size
 
     def _store(self, batch: Batch, event: bytes) -> None:
         batch.events.append(event)
@@ -132,5 +138,5 @@ class Backlog:
 
     def _seal(self) -> None:
         if self._filling is not None:
-            self._waiting.append(self._filling)
-            self._filling = None
+            batch, self._filling = self._filling, None
+            self._waiting.append(batch)

@@ -19,7 +19,7 @@ from kestrel.client.asynchronous import TIMEOUT_S, AsyncClient
 from kestrel.client.delivery import Delivery, Event, encode_event
 from kestrel.client.deputy import Deputy
 from kestrel.client.reader import AsyncReader
-from kestrel.client.sender import AsyncSender, SenderOptions, SenderStats
+from kestrel.client.sender import AsyncSender, SenderOptions, SenderStats, check_process
 from kestrel.client.transport import ANSWER_S, Query
 from kestrel.errors import KestrelError
 
@@ -51,13 +51,9 @@ class _LoopThread:
         self._thread = threading.Thread(target=self.loop.run_forever, name="kestrel-client", daemon=True)
         self._thread.start()
 
-    def check_process(self) -> None:
-        if self.process != os.getpid():
-            raise KestrelError("this client was started before a fork; make a new one in each process")
-
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         try:
-            self.check_process()
+            check_process(self.process)
             if self.loop.is_closed():
                 raise KestrelError("this client is closed")
             if threading.current_thread() is self._thread:
@@ -125,11 +121,10 @@ class Sender:
         return self._inner.stats
 
     def offer(self, event: Event) -> bool:
-        self._thread.check_process()
         return self._inner.offer(event)
 
     def put(self, event: Event, timeout: float | None = None) -> None:
-        self._thread.check_process()
+        check_process(self._thread.process)
         if self._inner.has_queue:
             is_taken = self._thread.deputy.run(partial(self._inner.put_if_room, encode_event(event)))
         else:

@@ -59,8 +59,9 @@ def encode_event(event: Event) -> bytes:
                     raise Invalid(f"the field {name!r} is given in bytes; decode them to text")
                 with suppress(UnicodeDecodeError):  # As Base64, text would miss its sum or view.
                     members = {**members, name: bytes(value).decode()}
-        return msgspec.json.encode(members)
-    except (TypeError, ValueError, msgspec.DecodeError) as error:
+        line = msgspec.json.encode(members)
+        return msgspec.json.format(line, indent=-1) if b"\n" in line else line  # A `msgspec.Raw` is copied as it is.
+    except (TypeError, ValueError, RecursionError, msgspec.DecodeError) as error:
         raise Invalid(f"an event must be a mapping of values that JSON can hold: {error}") from error
 
 

@@ -107,8 +107,8 @@ class DiskBacklog(Backlog):
         try:
             if self._file is None:
                 self._path_filling = self._path(batch)
-                self._file = os.open(self._path_filling, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
                 self._need(batch, {self._path_filling})
+                self._file = os.open(self._path_filling, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
                 line = HEADER + line
             self._unsynced.add(self._path_filling)
             while written < len(line):

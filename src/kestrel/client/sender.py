@@ -73,6 +73,11 @@ class SenderStats:
     rejected: int
 
 
+def check_process(started_in: int) -> None:
+    if started_in != os.getpid():
+        raise KestrelError("this client was started before a fork; make a new one in each process")
+
+
 def _log_rejection(rejection: Rejection) -> None:
     log.error("event rejected: %s: %r", rejection.reason, rejection.event[:1000])
 
@@ -93,6 +98,7 @@ class AsyncSender:
         self._buffer_bytes = (1024 * MIB if queue_dir else 64 * MIB) if buffer_bytes is None else buffer_bytes
         if min(self._buffer_bytes, batch_bytes, linger, concurrency) <= 0:
             raise Invalid("buffer_bytes, batch_bytes, linger and concurrency must be above zero")
+        self._process = os.getpid()
         self._transport = transport
         self._timeout = timeout
         self._on_rejected = on_rejected
@@ -134,6 +140,7 @@ class AsyncSender:
 
     def offer(self, event: Event) -> bool:
         """Takes the event unless the buffer is full. Never waits, and is safe from any thread."""
+        check_process(self._process)
         encoded = encode_event(event)
         with self._lock:
             if self.closed:
