@@ -3,6 +3,8 @@
 - **Found by:** a model that wrote none of the code.
 - **How it showed:** before an upgrade was finished, an import through such a gateway ended with exit 0, and a sum of 250 was 0.
 - **Cause:** [the gateway asks its peers](bug-518-column-missed-its-sum.md) only at level 6. Below that, or if none answered, it gave its own outdated fields.
-- **Fix:** it answers 503 unless the store or another node has answered, and the import tries another gateway.
-- **Cost:** while etcd is down during an unfinished upgrade, an import can't start through an upgraded gateway.
-- **Test:** the last one in `tests/loading/test_measured_columns.py`.
+- **Fix:** below level 6 it asks up to six leaders for their epochs, by a message that earlier releases know. It answers 503 if they have a later one, or if nobody answers at any level. The import then tries another gateway.
+- **What failed:** the first fix always refused below level 6, and I took that for a small cost. Another model showed that it stopped running pipes while etcd was down.
+  It also drove imports to a gateway of 0.5.0, and so lost a sum that had been counted before.
+- **Cost:** those calls, while the store is silent. Leaders don't name an epoch that is only staged, so its sum counts as declared after the import.
+- **Test:** the last two in `tests/loading/test_measured_columns.py`.

@@ -3,6 +3,7 @@
 import csv
 import json
 import subprocess
+from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -13,6 +14,7 @@ import pytest
 
 from kestrel.counting.reference import amount_of, key_of
 from kestrel.epochs import fields
+from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Invalid, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted
@@ -213,6 +215,23 @@ async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_stor
     view = SimpleNamespace(read=read, revision_of=lambda _: 3, on_change=id, routes=routes, level=6, documents={})
     answers = fields.Answers(SimpleNamespace(name="own", view=view, network=SimpleNamespace(call=call)))
     assert json.loads((await answers.get(None)).body) == {"sums": [], "views": ["country"]}
-    for view.level, routes[0].nodes in (5, ("dead", "informed")), (6, ("dead", "own")):
-        with pytest.raises(Unavailable, match="latest epoch"):
-            await answers.get(None)
+    routes[0].nodes = "dead", "own"
+    with pytest.raises(Unavailable, match="latest epoch"):
+        await answers.get(None)
+
+
+@pytest.mark.parametrize(("epochs", "is_answered"), [((1, 1), True), ((0, 1), True), ((1, 2), False), ((0, 0), False)])
+async def test_in_an_upgrade_a_gateway_without_the_store_checks_its_epochs_with_the_leaders(epochs, is_answered):
+    async def read(_):
+        raise Unavailable("cut off")
+
+    async def call(partition, *_):
+        if not (epoch := epochs[partition]):
+            raise Unavailable("no leader")
+        return Beginnings(0, {epoch: 0})
+
+    settings = SimpleNamespace(partitions=2)
+    view = SimpleNamespace(read=read, revision_of=len, on_change=id, settings=settings, level=5, documents={})
+    answers = fields.Answers(SimpleNamespace(view=view, leaders=SimpleNamespace(call=call)))
+    with nullcontext() if is_answered else pytest.raises(Unavailable, match="latest epoch"):
+        assert json.loads((await answers.get(None)).body) == {"sums": [], "views": []}

@@ -13,6 +13,8 @@ from kestrel import levels
 from kestrel.cluster.records import SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
+from kestrel.epochs.progress import AskBeginnings
+from kestrel.epochs.undo import Beginnings
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
@@ -21,6 +23,8 @@ from kestrel.topics import topic
 ASK_S = 2.0
 STORE_REST_S = 10.0
 """After the metadata store has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
+_LEADERS_ASKED = 6
+_CUT_OFF = "this gateway can't learn of the latest epoch; try another"
 
 
 @levels.new
@@ -71,11 +75,14 @@ class Answers:
     async def get(self, request: Request) -> Response:
         """A gateway that is behind, or can't tell, gives the answer of the best informed node."""
         view, turn, known = self._node.view, await self._stored_turn(), await self.own(AskFields())
-        if turn is None or known.turn < turn:
+        if view.level < 6:
+            if turn is None and not await self._knows_leaders_epochs():
+                raise Unavailable(_CUT_OFF)
+        elif turn is None or known.turn < turn:
             names = {name for route in view.routes.values() for name in route.nodes} - {self._node.name}
-            others = [*filter(None, await asyncio.gather(*map(self._ask, names if view.level >= 6 else ())))]
+            others = [*filter(None, await asyncio.gather(*map(self._ask, names)))]
             if names and not others:
-                raise Unavailable("this gateway can't learn of the latest epoch; try another")
+                raise Unavailable(_CUT_OFF)
             known = max([known, *others], key=lambda each: each.turn)
         if turn is not None and known.turn < turn:
             raise Unavailable("this gateway has not yet heard of the latest epoch; try again")
@@ -88,6 +95,19 @@ class Answers:
                     return (await asyncio.wait_for(self._node.view.read(orders.TURN), ASK_S))[1]
                 self._read_at = time.monotonic() + STORE_REST_S
         return None
+
+    async def _knows_leaders_epochs(self) -> bool:
+        """Earlier releases don't tell their fields, but their leaders name the epochs in force."""
+        node = self._node
+
+        async def last_epoch(partition: int) -> int:
+            with suppress(KestrelError):
+                known = await node.leaders.call(partition, AskBeginnings(partition), Beginnings, ASK_S)
+                return max([*known.enforced, *known.first_minutes])
+            return 0
+
+        last = max(await asyncio.gather(*map(last_epoch, range(min(_LEADERS_ASKED, node.view.settings.partitions)))))
+        return last == orders.FIRST.epoch.number or orders.known(node.view, last) is not None
 
     async def _ask(self, name: str) -> KnownFields | None:
         with suppress(KestrelError):
