@@ -6,7 +6,7 @@ id is used, so both are settled before it is sent.
 
 import re
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
@@ -36,7 +36,7 @@ _PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
 
 
 async def with_measured_fields(mapping: Mapping, transport: Transport, patience: float) -> Mapping:
-    """If no gateway names them, the mapping keeps those that it has."""
+    """The mapping keeps those that it has: a restored cluster lacks the later ones until they are declared again."""
 
     async def get(path: str, seconds: float = patience) -> Any:
         return (await transport.call(Request("GET", path), seconds)).json()
@@ -44,8 +44,8 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     for _ in range(len(transport.gateways)):  # They are taken in turn, and those of 0.5.0 lack the path.
         with suppress(NotFound):
             fields = await get("/v1/measured-fields")
-            summed = {each["field"]: tuple(each["types"]) for each in fields["sums"]}
-            return replace(mapping, summed=summed, viewed=tuple(fields["views"]), knows_fields=True)
+            sums = [(kind, each["field"]) for each in fields["sums"] for kind in each["types"]]
+            return _with_more(mapping, sums, fields["views"])
     try:
         await get("/v1/types")
     except NotFound:  # Beside a node of 0.4.0, a cluster has no sums or views.
@@ -55,10 +55,16 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     except (Denied, NotFound, Unavailable):
         return replace(mapping, knows_fields=bool(mapping.knows_fields))
     epochs = [each for each in orders if each["state"] != "cancelled" or each["activated"]]
-    sums = sorted({pair for each in epochs for pair in each.get("sums", {}).items()})
-    summed = {field: tuple(kind for kind, own in sums if own == field) for _, field in sums}
+    sums = [pair for each in epochs for pair in each.get("sums", {}).items()]
     viewed = {field for each in epochs for view in each.get("views", {}).values() for field in view}
-    return replace(mapping, summed=summed, viewed=tuple(sorted(viewed)), knows_fields=True)
+    return _with_more(mapping, sums, viewed)
+
+
+def _with_more(mapping: Mapping, sums: Iterable[tuple[str, str]], viewed: Iterable[str]) -> Mapping:
+    """Each sum is a type and a field."""
+    pairs = sorted({*sums, *((kind, field) for field, kinds in mapping.summed.items() for kind in kinds)})
+    summed = {field: tuple(kind for kind, own in pairs if own == field) for _, field in pairs}
+    return replace(mapping, summed=summed, viewed=tuple(sorted({*viewed, *mapping.viewed})), knows_fields=True)
 
 
 def fitted(

@@ -1,0 +1,9 @@
+# Bug 951: a consumer that waits out a restore drops a summed key
+
+- **Found by:** a model that wrote none of the code, following the runbook on real processes.
+- **How it showed:** with `consume --drop-unmapped` and a sum that was newer than the backup, 2,000 impressions at 2 summed to 2,000. The rewind's whole events were duplicates.
+- **Cause:** each answer of the cluster replaced the fields that a consumer or a pipe knew. A restored cluster names none of the later ones until their replay is repeated.
+- **Fix:** answers only add fields. The finder's script now gives 4,000.
+- **Not covered:** a process that starts between the restore and the repeated replay has never heard of the field. The runbook now says to start none then.
+- **Cost:** after a replay is cancelled, a running consumer still keeps its keys, and a running pipe still rejects rows that its sum couldn't take.
+- **Test:** `tests/loading/test_remembered_fields.py`.
