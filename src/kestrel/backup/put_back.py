@@ -1,16 +1,18 @@
 """Restores a backup onto a new cluster. The backup is only read."""
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
+from kestrel import levels
 from kestrel.backup.destination import Destination
 from kestrel.backup.succession import missing_orders
 from kestrel.backup.wire import BINARY, Begin, Begun, Finish, file_parameter
 from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, for_each
 from kestrel.client import AsyncClient
 from kestrel.client.transport import ANSWER_S, Request
+from kestrel.configure.types import with_added
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, Unavailable
 from kestrel.limits import MIB
@@ -43,7 +45,9 @@ class Restoration:
 
         await for_each(self.files, check, FILES_AT_ONCE)
 
-    async def run(self, client: AsyncClient, *, keep_tokens: bool, overtaken: tuple[str, ...] = ()) -> Begun:
+    async def run(
+        self, client: AsyncClient, *, keep_tokens: bool, overtaken: tuple[str, ...] = (), add_types: Sequence[str] = ()
+    ) -> Begun:
         """No partition takes its timeline until all files are there, so it can go on from the `overtaken` backups."""
 
         async def upload(partition: tuple[FileRef, list[FileRef]]) -> None:
@@ -78,13 +82,14 @@ class Restoration:
                     "this cluster has kept the old tokens, and a restore can't end them now. "
                     "To end them, follow 'Rotating the secret' in docs/deploy.md"
                 )
+            types = _types_to_add(begun, add_types)
             if begun.done:
                 return begun
         await for_each(self._partitions, upload, PARTITIONS_AT_ONCE)
         await for_each(self.manifest.timelines, adopt, PARTITIONS_AT_ONCE)
         parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))
         for number, orders in enumerate(parts, 1):
-            finish = Finish(self.id, orders, shared.definition, more=number < len(parts))
+            finish = Finish(self.id, orders, shared.definition, more=number < len(parts), add_types=types)
             await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
         return begun
 
@@ -104,6 +109,14 @@ class Restoration:
             self.transferred.bytes_done += received - offset
             self.transferred.bytes_copied += len(chunk)
             offset = received
+
+
+def _types_to_add(begun: Begun, named: Sequence[str]) -> tuple[str, ...]:
+    if named and begun.types is None:
+        raise Conflict("--add-type needs a cluster of release 0.6.0 or newer")
+    if begun.done and (missing := {*named}.difference(begun.types or ())):
+        raise Conflict(f"this cluster is open already, without {min(missing)}; use `kestrel cluster set --add-type`")
+    return with_added(begun.types or (), named, levels.NEWEST)
 
 
 def _in_parts(orders: Iterable[Order]) -> Iterator[str]:

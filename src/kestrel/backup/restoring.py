@@ -16,10 +16,12 @@ from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Begun, Finish, flags_of, parse_file, parse_number
+from kestrel.cluster import changes
 from kestrel.cluster.records import CLUSTER, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.configure.leader import restore_settings
+from kestrel.counting.types import all_types
 from kestrel.epochs import orders
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, decode_json, json_response
@@ -68,7 +70,9 @@ async def _begin(node: Host, request: Request) -> Response:
             how = "was restored" if current.stage == "done" else "is being restored"
             raise Conflict(f"this cluster {how} from another backup; a restore needs a new one")
         if current.stage == "done":
-            return json_response(Begun(True, node.view.cluster.id, ENDED + begin.cluster in node.view.revoked))
+            change, _ = await changes.read(node.view)
+            ended = ENDED + begin.cluster in node.view.revoked
+            return json_response(Begun(True, node.view.cluster.id, ended, types=all_types(change)))
     is_open = current is None or not current.closed
     # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
     if is_open and not await _is_new(node):
@@ -87,7 +91,7 @@ async def _begin(node: Host, request: Request) -> Response:
         await node.restore_lock.write(loading, revision)
     ended = begin.end_tokens or ENDED + begin.cluster in node.view.revoked
     retired = sorted(node.keyring.secrets.keys() & later.retired)
-    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired))
+    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired, later.types))
 
 
 async def _may_follow_update(node: Host, current: Restore, begin: Begin) -> bool:
@@ -138,7 +142,7 @@ async def _finish(node: Host, request: Request) -> Response:
         await _add_orders(node.view, decoded)
         if finish.more:
             return json_response({"done": False})
-        await restore_settings(node.view, node.network, node.leaders)
+        await restore_settings(node.view, node.network, node.leaders, finish.add_types)
         await node.restore_lock.write(replace(current, stage="done"), revision)
     return json_response({"done": True})
 

@@ -15,10 +15,11 @@ from msgspec.structs import replace
 
 from kestrel.backup.host import Host
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
-from kestrel.cluster import identity, lineage, revocations, rotation
+from kestrel.cluster import changes, identity, lineage, revocations, rotation
 from kestrel.cluster.issued import Issued, issued
 from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.view import ClusterView
+from kestrel.counting.types import all_types
 from kestrel.errors import Conflict, Damaged, Invalid, KestrelError, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.tokens import ALL_UNSPARED, ENDED, SPARED, Kind, Token, Unauthorized, is_mark_of_restore, spared_in
@@ -38,6 +39,8 @@ class Later:
     lineage: dict[str, str] = field(default_factory=dict)
     retired: tuple[str, ...] = ()
     """The fingerprints of the secrets that the backed-up cluster has retired."""
+    types: tuple[str, ...] = ()
+    """Its types of event."""
     read: list[str] = field(default_factory=list)
     unread: list[str] = field(default_factory=list)
     """The ids of the clusters whose revocations are missing, or are known to be incomplete."""
@@ -123,6 +126,9 @@ async def read_later(node: Host, begin: Begin) -> Later:
                 is_whole = not await store.get(OUTDATED)
                 if cluster == begin.cluster:
                     later.retired, is_whole = found.retired, is_whole and ids.issuperset(begin.revoked)
+                    if settings := await store.get(SHARED + changes.KEY):
+                        document = codec.unwrap(settings.value, settings.key)
+                        later.types = all_types(changes.newest({changes.KEY: document}))
                     # Another restore of its backups will then find this cluster's revocations too.
                     await store.commit({}, {RESTORED_TO + own: codec.wrap(node.config.namespace.encode())})
         except (Damaged, Unavailable) as error:

@@ -81,6 +81,8 @@ class Begun(Struct, frozen=True):
     """The ids of those whose revocations are missing from this metadata store, or are incomplete."""
     retired_secrets: list[str] = []
     """The fingerprints of the secrets that this cluster accepts, and that the old one retired after the backup."""
+    types: tuple[str, ...] | None = None
+    """The types of event in the old namespace, or this cluster's if it is `done`. None before 0.6.0."""
 
 
 class Finish(Struct, frozen=True):
@@ -90,6 +92,8 @@ class Finish(Struct, frozen=True):
     definition: Annotated[int, Meta(ge=1, lt=2**31)] | None = None
     more: bool = False
     """Further orders follow, so the cluster stays closed."""
+    add_types: Annotated[tuple[str, ...], Meta(max_length=100)] = ()
+    """The cluster opens with these types of event, beside the backup's."""
 
 
 def counting_of(settings: Settings) -> dict[str, int | str]:

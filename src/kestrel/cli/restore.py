@@ -34,6 +34,9 @@ kestrel restore: say what becomes of the old cluster's tokens. Nothing has been 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     backup_progress.add_arguments(parser)
     parser.add_argument("--check", action="store_true", help="only verify the backup's checksums; needs no cluster")
+    parser.add_argument(
+        "--add-type", action="append", default=[], metavar="NAME", help="a type of event that is newer than the backup"
+    )
     add = parser.add_mutually_exclusive_group().add_argument
     add("--keep-tokens", action="store_true", help="old tokens go on working, except those known to be revoked")
     add("--end-tokens", action="store_true", help="all old tokens end, the ad servers' too; give this or --keep-tokens")
@@ -50,9 +53,11 @@ def run(args: argparse.Namespace) -> int:
     manifest = restoration.manifest
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
     if begun:
-        facts["tokens"] = {key: value for key, value in asdict(begun).items() if key != "done"}
+        facts["tokens"] = {key: value for key, value in asdict(begun).items() if key not in ("done", "types")}
         for line in _about_tokens(begun, manifest.cluster):
             note(line)
+        if not (begun.done or args.add_type or manifest.cluster in begun.revocations_read):
+            note("If a type was added after the backup, its events are rejected until `kestrel cluster set`.")
     if args.json:
         print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
         return 0
@@ -115,5 +120,5 @@ async def _restore(args: argparse.Namespace, restoration: Restoration, overtaken
         await backup_progress.showing("checking", restoration.transferred, restoration.check())
         return None
     async with backup_progress.connect(args) as client:
-        work = restoration.run(client, keep_tokens=args.keep_tokens, overtaken=overtaken)
+        work = restoration.run(client, keep_tokens=args.keep_tokens, overtaken=overtaken, add_types=args.add_type)
         return await backup_progress.showing("restoring", restoration.transferred, work)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from functools import partial
 from typing import Annotated
 
@@ -14,8 +15,9 @@ from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.cluster import changes
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
-from kestrel.configure.types import tell_gateways
+from kestrel.configure.types import tell_gateways, with_added
 from kestrel.configure.wire import Loss
+from kestrel.counting.types import all_types
 from kestrel.errors import Unavailable
 from kestrel.net.rpc import Network
 from kestrel.partition.partition import Partition
@@ -85,13 +87,23 @@ async def _store_if_newer(view: ClusterView, logged: Change) -> None:
         await changes.write(view, logged, revision)
 
 
-async def restore_settings(view: ClusterView, network: Network, leaders: Leaders) -> None:
-    """For the end of a restore. Senders are waiting, and a gateway refuses the types that it has yet to hear of."""
-    logged = [each.change for each in await leaders.each(AskStanding, InForce) if each.change]
+async def restore_settings(view: ClusterView, network: Network, leaders: Leaders, types: Sequence[str] = ()) -> None:
+    """For the end of a restore. Senders are waiting, so every gateway must know the backup's types, and these."""
+    standings = await leaders.each(AskStanding, InForce)
+    logged = [each.change for each in standings if each.change]
     if newest := max(logged, key=lambda change: change.number, default=None):
         await _store_if_newer(view, newest)
-        if newest.types:
-            await tell_gateways(view, network, newest.types)
+    last, revision = await changes.read(view)
+    added = with_added(all_types(last), types, view.level)
+    if not {*added}.issubset(all_types(last)):
+        last = last or Change(0, view.settings.lateness_ms, view.settings.retention_ms, 0)
+        floor = max(last.floor, min(each.floor for each in standings))
+        closed_until = max(each.closed_until for each in standings)
+        change = replace(last, number=last.number + 1, floor=floor, closed_until=closed_until, types=added)
+        if not await changes.write(view, change, revision):
+            raise Unavailable("another request changed the settings just now; try again")
+    if added:
+        await tell_gateways(view, network, added)
 
 
 async def _standing(node: Host, request: AskStanding) -> InForce:

@@ -345,6 +345,7 @@ OPERATIONS = {
             revocations_read=array(TEXT),
             revocations_unread=array(TEXT),
             retired_secrets=array(TEXT),
+            types=array(TEXT),
         ),
         body=record(backup=TEXT, settings=mapping(COUNT), optional={"keep_tokens": FLAG, "end_tokens": FLAG}),
     ),
@@ -353,7 +354,7 @@ OPERATIONS = {
     "POST /v1/restore/finish": Operation(
         "End a restore, and open the cluster",
         record(done=FLAG),
-        body=record(backup=TEXT, orders=TEXT, optional={"more": FLAG}),
+        body=record(backup=TEXT, orders=TEXT, optional={"more": FLAG, "add_types": array(TEXT)}),
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
     "GET /livez": Operation("Ask whether this node's loop runs", record(live=FLAG)),
