@@ -174,6 +174,23 @@ async def test_damage_that_two_checks_find_at_once_counts_once(rig):
     assert holdings.damaged == 1
 
 
+async def test_a_copy_that_is_deleted_during_a_check_is_fetched_and_not_called_damaged(rig, monkeypatch):
+    ref = await rig.publish(rig.write(), rig.write())
+    await told(rig, "abc", ref)
+    holdings = rig.nodes["b"].files.holdings
+    intact = holdings._copies.intact
+
+    async def deleted_meanwhile(*arguments):
+        monkeypatch.setattr(holdings._copies, "intact", intact)
+        rig.path("b", ref).unlink()
+        return await intact(*arguments)
+
+    monkeypatch.setattr(holdings._copies, "intact", deleted_meanwhile)
+    assert not await holdings.check(ref)
+    await until(lambda: rig.copies(ref) == "abc")
+    assert holdings.damaged == 0
+
+
 async def test_damage_that_is_written_during_a_check_counts_once(rig, monkeypatch):
     ref = await rig.publish(rig.write(), rig.write())
     await told(rig, "abc", ref)

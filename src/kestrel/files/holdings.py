@@ -147,9 +147,9 @@ class Holdings:
         return False
 
     async def set_aside(self, name: str, stamp: int | None) -> None:
-        if stamp is not None:
-            latest = await self._copies.run(self._copies.stamp, name)
-            self._report(name, {stamp, latest or stamp})
+        """A copy that has gone since `stamp` is only missing."""
+        if stamp is not None and (latest := await self._copies.run(self._copies.stamp, name)) is not None:
+            self._report(name, {stamp, latest})
             await self._copies.run(self._copies.set_aside, name, stamp)
         self.lacks(name)
 
