@@ -8,12 +8,14 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from kestrel.cluster import layouts
 from kestrel.errors import Conflict, NotLeader, Unavailable
 from kestrel.partition.submit import Archived, Outcome
 from kestrel.serving import source
 from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
 from kestrel.stripes.resizing import Resizer
+from kestrel.timeline.timeline import Timeline
 from tests.simulator import going_back, settings
 from tests.simulator.checking import Broken
 from tests.simulator.clients import Reader, log_of
@@ -164,6 +166,31 @@ def test_a_question_from_before_a_step_logs_no_loss():
         await scene.end_with(1)
 
     assert not errors_logged_in(story)
+
+
+def test_a_follower_gives_no_answer_from_before_the_round_that_heard_the_forgotten_stripes():
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(0)
+        await asyncio.sleep(1)
+        old = images_of(world, scene.number)
+        await scene.spread(2)
+        await asyncio.sleep(2)
+        await scene.send(*"abcd")
+        await going_back.go_back(world, scene.number, old, restarts_nodes=False)
+        async with asyncio.timeout(20):
+            while not scene._is_led():
+                await asyncio.sleep(0.001)
+        home, lagging = scene.leader.partitions[scene.number], Timeline.restore(scene.timeline.snapshot())
+        assert not any(each.gathered for each in lagging.spread.stripes)
+        await asyncio.sleep(10)
+        assert layouts.read(home.node.view.documents, home.number).version > home.lost_until
+        source.watermark(home)
+        with patch.object(type(home), "timeline", lagging), pytest.raises(Unavailable, match="yet to hear"):
+            source.watermark(home)
+
+    simulate(SEED, story)
 
 
 def test_what_a_stripe_dropped_for_a_forgotten_step_is_reported_as_lost():

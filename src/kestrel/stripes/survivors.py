@@ -46,5 +46,9 @@ def are_accounted_for(home: Partition, published: Layout) -> bool:
 
 def check_recalled(home: Partition) -> None:
     """Raises until a round has heard them all. Until then, `as_of` may pass over events that they have saved."""
-    if home.lost_until and not are_accounted_for(home, layouts.read(home.node.view.documents, home.number)):
+    if not home.lost_until:
+        return
+    published = layouts.read(home.node.view.documents, home.number)
+    # A later layout shows that the leader has heard them, and says nothing of a replica that has yet to reach it.
+    if home.timeline.position < published.version or not are_accounted_for(home, published):
         raise Unavailable(f"partition {home.number} has lost records, and has yet to hear from all its stripes")
