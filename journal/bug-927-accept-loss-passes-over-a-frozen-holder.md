@@ -4,7 +4,9 @@
 
 **Cause.** The fix of bug 822 knew a frozen node by its open connection. Under traffic that node's window fills, and the kernel ends the connection after 2 s. A new one gets no handshake, which counted as a stopped node.
 
-**Fix.** A holder without a session counts as frozen while its port takes connections. The order then gets 409, which names it.
+**Fix.** A holder without a session counts as frozen while its port takes a connection, and nothing notices that it has ended. The order then gets 409, which names it.
+
+**What failed.** At first any listener counted. Another model put a new node at a dead one's address, and the loss could then never be accepted.
 
 **Rejected.** Requiring a refused connection: a machine that is gone refuses none, so its files could never be given up.
 

@@ -30,8 +30,9 @@ async def test_a_holder_that_only_listens_may_have_the_file_until_it_is_stopped(
     assert await describe(port) == ""
 
 
-async def test_an_earlier_release_that_does_not_know_the_question_is_not_frozen():
-    holder = Network("b", "secret", None)
+@pytest.mark.parametrize("name", ["b", "successor"])
+async def test_neither_an_earlier_release_nor_another_node_at_its_address_is_frozen(name):
+    holder = Network(name, "secret", None)
     await holder.start("127.0.0.1", 0)
     try:
         assert await describe(holder.port) == ""

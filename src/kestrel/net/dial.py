@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from contextlib import suppress
 
 from kestrel.errors import Unreachable
 from kestrel.hosts import certified_name, look_up
@@ -38,6 +39,17 @@ async def is_listening(address: str) -> bool:
     except OSError:
         return False
     return True
+
+
+async def only_listens(address: str) -> bool:
+    """Whether a kernel takes the connection, and no process notices its end."""
+    with suppress(OSError), await _connect(*_split(address)) as sock:
+        sock.shutdown(socket.SHUT_WR)
+        try:
+            await asyncio.wait_for(asyncio.get_running_loop().sock_recv(sock, 1), HANDSHAKE_S)
+        except TimeoutError:
+            return True
+    return False
 
 
 async def has_stopped(address: str) -> bool:

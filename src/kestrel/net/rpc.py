@@ -12,7 +12,7 @@ from kestrel.net import codec
 from kestrel.net.admission import Admission, Unchecked
 from kestrel.net.callers import Caller, set_caller
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
-from kestrel.net.dial import dial, is_listening
+from kestrel.net.dial import dial, only_listens
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.session import Session
@@ -112,7 +112,7 @@ class Network:
     async def is_frozen(self, node: str) -> bool:
         """For after a failed call: whether there is no session, although the node's kernel takes connections."""
         try:
-            return self.session_with(node) is None and await is_listening(await self._resolve(node))
+            return self.session_with(node) is None and await only_listens(await self._resolve(node))
         except (Unreachable, LookupError):
             return False
 
