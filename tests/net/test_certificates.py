@@ -3,6 +3,7 @@ import shutil
 import ssl
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -95,6 +96,9 @@ async def test_a_renewal_must_keep_the_usage_that_etcd_may_need(files, tmp_path,
     issue(tmp_path, usage="serverAuth")
     certificates.reload()
     assert (await served(certificates, files) != first) == is_taken == ("clientAuth" not in certificates.alarm)
+    with patch("time.time", lambda: certificates.expires - 60):
+        certificates.reload()
+    assert await served(certificates, files) != first and not certificates.alarm
 
 
 def test_a_node_that_starts_with_an_expired_certificate_says_since_when(files, tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -22,6 +23,8 @@ _OTHER_HOST = (62, 64)
 """X509_V_ERR_HOSTNAME_MISMATCH and X509_V_ERR_IP_ADDRESS_MISMATCH."""
 _OTHER_PURPOSE = 26
 """X509_V_ERR_INVALID_PURPOSE."""
+_LAST_S = 300
+"""This close to its end, a certificate is worth less than one that only etcd may refuse."""
 _FLIGHTS = 4
 
 
@@ -90,7 +93,8 @@ class Certificates:
             if (content := self._read()) != self._sound:
                 loaded = self._load(content)
                 _handshake(loaded.client, loaded.server, self._host)
-                if self._for_etcd and loaded.only_for_servers and not self._loaded.only_for_servers:
+                drops_usage = loaded.only_for_servers and not self._loaded.only_for_servers
+                if self._for_etcd and drops_usage and time.time() < self.expires - _LAST_S:
                     raise ValueError("no clientAuth among its key usages; restart the node only if etcd needs none")
                 self._sound, self._loaded = content, loaded
                 log.info("now using the certificate in %s", self._files.paths[0])
