@@ -102,9 +102,9 @@ def test_one_file_sets_the_rates_of_many_advertisers_or_of_none(cluster, client)
     table = f"""Price list
 
 Advertiser;From;Currency;TZ;Campaign;CPC;Notes
-many1;{DATES[2]};;;;2
-many1;{DATES[0]};USD;Asia/Tokyo;;1
-many1;{DATES[0]};;;spring ;0.10
+many1;{DATES[2]};;;;2;
+many1;{DATES[0]};USD;Asia/Tokyo;;1;
+many1;{DATES[0]};;;spring ;0.10;
 many2;;EUR;;;3;by phone
 """
     Path("bad.csv").write_text(table + "many3;;EUR;;;0,40\n")
@@ -243,7 +243,7 @@ def test_a_name_from_an_export_loses_the_apostrophe_that_guards_it(cluster):
 
 @pytest.mark.parametrize("title", ["Prices 2027,,", "Prices, January 2027", "Exported,2027-01-01,", 'The "new" list'])
 def test_a_title_is_not_taken_for_a_row(title):
-    table = "advertiser,currency,cpc,notes\na,USD,1\n"
+    table = "advertiser,currency,cpc,notes\na,USD,1,\n"
     assert read("a.csv", f"{title}\n{table}") == read("a.csv", table)
 
 
@@ -272,6 +272,7 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
         ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1\n", "line 2 has 3 cells for 4 columns"),
         ("a.csv", "advertiser,currency,campaign,cpm,cpc\na,USD,,1,1\na,USD,2.75,0.40\n", "line 3 has 4 cells"),
         ("a.csv", "advertiser,currency,cpc,campaign\na,USD,1\n", "line 2 has 3 cells"),
+        ("a.csv", "advertiser,campaign,cpm,cpc,notes\na,2.75,0.40,\n", "line 2 has 4 cells"),
         ("a.csv", "Prices\nacme,USD,1\nadvertiser,currency,cpc\nb,USD,1\n", "line 2 is a row above the header"),
         ("a.csv", "acme;;x;0.5\nadvertiser;currency;campaign;cpc\nb;USD;;1\n", "line 1 is a row above the header"),
         ("a.json", '{"a": {"currency": "USD", "cpm": " "}}', "write a price"),

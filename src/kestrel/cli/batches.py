@@ -7,19 +7,21 @@ from kestrel.cli.output import note, plural
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient, Denied
 from kestrel.client.tasks import task_group
+from kestrel.client.transport import Request
 from kestrel.errors import Invalid, KestrelError, Unreachable
 
 T = TypeVar("T")
 
 CONCURRENCY = 32
 _LISTED = 20
-_LIST_S = 300.0
+_LIST_S = 35.0
+"""A little longer than a gateway looks for the leaders."""
 
 
 async def list_advertisers(client: AsyncClient, only_rated: bool = False) -> dict[str, bool]:
     """Says of each whether it has rates."""
-    query = {"rates": "true" if only_rated else None}
-    listing = await client.call("GET", "/v1/advertisers", query=query, silence=_LIST_S)
+    request = Request("GET", "/v1/advertisers", {"rates": "true" if only_rated else None}, silence=_LIST_S)
+    listing = (await client.transport.call(request, client.timeout + _LIST_S)).json()
     return {each["advertiser"]: each["rates"] for each in listing["advertisers"]}
 
 

@@ -209,7 +209,7 @@ def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
         for number, line in enumerate(lines[:skipped], 1):
             if _is_row(next(read([line]), []), columns):
                 raise Invalid(f"{name}, line {number} is a row above the header; move the header to the top")
-        width = max(at for at, column in enumerate(columns, 1) if column in COLUMNS)
+        width = max(at for at, column in enumerate(columns, 1) if column)
         for cells in reader:
             source = f"{name}, line {skipped + reader.line_num}"
             if has_joined_rows(cells, delimiter, len(columns)):
