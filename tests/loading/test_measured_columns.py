@@ -12,12 +12,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.client import Access, Denied
+from kestrel.client.transport import Transport
 from kestrel.counting.reference import amount_of, key_of
 from kestrel.epochs import fields
 from kestrel.epochs.undo import Beginnings
-from kestrel.errors import Invalid, Unavailable
+from kestrel.errors import Invalid, NotFound, Unavailable
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.measures import fitted
+from kestrel.loading.measures import fitted, with_measured_fields
 from kestrel.loading.rows import Events
 from kestrel.loading.source import Layout, Source
 from tests.cluster import KESTREL, wait_until
@@ -208,16 +210,30 @@ async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_stor
 
     async def call(name, *_):
         if name == "dead":
+            failures.append(name)
             raise Unavailable("down")
         return fields.KnownFields(7, fields.Fields([], ["country"]))
 
-    routes = {0: SimpleNamespace(nodes=("dead", "informed"))}
+    failures, routes = [], {0: SimpleNamespace(nodes=("dead", "informed", "own"))}
     view = SimpleNamespace(read=read, revision_of=lambda _: 3, on_change=id, routes=routes, level=6, documents={})
     answers = fields.Answers(SimpleNamespace(name="own", view=view, network=SimpleNamespace(call=call)))
     assert json.loads((await answers.get(None)).body) == {"sums": [], "views": ["country"]}
-    routes[0].nodes = "dead", "own"
+    routes[0].nodes, routes[1] = ("dead", "own"), SimpleNamespace(nodes=("dead", "sibling"))
     with pytest.raises(Unavailable, match="latest epoch"):
         await answers.get(None)
+    assert failures == ["dead"], "each part of a pipe would wait for it"
+
+
+async def test_an_import_does_not_turn_from_a_failing_gateway_to_one_that_names_no_fields():
+    async def exchange(request, _):
+        status = next(statuses) if "fields" in request.path else 403 if "epochs" in request.path else 200
+        error = {503: Unavailable, 404: NotFound, 403: Denied}.get(status)
+        return SimpleNamespace(status=status, retry_after=0, error=lambda: error("no"), json=dict)
+
+    statuses, transport = iter([503, 404, 404]), Transport(Access(("http://127.0.0.1:1", "http://127.0.0.1:2"), "t"))
+    transport.exchange = exchange
+    with pytest.raises(Unavailable, match="summed fields"):
+        await with_measured_fields(Mapping(), transport, 10)
 
 
 @pytest.mark.parametrize(("epochs", "is_answered"), [((1, 1), True), ((0, 1), True), ((1, 2), False), ((0, 0), False)])

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -20,9 +22,12 @@ from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.topics import topic
 
+K = TypeVar("K")
+V = TypeVar("V")
+
 ASK_S = 2.0
-STORE_REST_S = 10.0
-"""After the metadata store has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
+REST_S = 10.0
+"""After the store or a peer has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
 _LEADERS_ASKED = 6
 _CUT_OFF = "this gateway can't learn of the latest epoch; try another"
 
@@ -61,6 +66,7 @@ class Answers:
         self._node = node
         self._kept: list[KnownFields] = []
         self._reading, self._read_at = asyncio.Lock(), 0.0
+        self._resting: dict[object, float] = {}
         node.view.on_change(self._forget)
 
     def _forget(self) -> None:
@@ -79,11 +85,12 @@ class Answers:
             if turn is None and not await self._knows_leaders_epochs():
                 raise Unavailable(_CUT_OFF)
         elif turn is None or known.turn < turn:
-            names = {name for route in view.routes.values() for name in route.nodes} - {self._node.name}
-            others = [*filter(None, await asyncio.gather(*map(self._ask, names)))]
-            if names and not others:
+            groups = [route.nodes for route in view.routes.values()]
+            others = await self._replies({name for group in groups for name in group}, self._ask)
+            # A log's replicas are on different machines, so its own machine's other nodes are not enough.
+            if not any(2 * len(others.keys() & group) > len(group) for group in groups):
                 raise Unavailable(_CUT_OFF)
-            known = max([known, *others], key=lambda each: each.turn)
+            known = max([known, *others.values()], key=lambda each: each.turn)
         if turn is not None and known.turn < turn:
             raise Unavailable("this gateway has not yet heard of the latest epoch; try again")
         return json_response(known.fields)
@@ -93,7 +100,7 @@ class Answers:
             if time.monotonic() >= self._read_at:
                 with suppress(KestrelError, TimeoutError):
                     return (await asyncio.wait_for(self._node.view.read(orders.TURN), ASK_S))[1]
-                self._read_at = time.monotonic() + STORE_REST_S
+                self._read_at = time.monotonic() + REST_S
         return None
 
     async def _knows_leaders_epochs(self) -> bool:
@@ -101,18 +108,26 @@ class Answers:
         node = self._node
 
         async def last_epoch(partition: int) -> int:
-            with suppress(KestrelError):
-                known = await node.leaders.call(partition, AskBeginnings(partition), Beginnings, ASK_S)
-                return max([*known.enforced, *known.first_minutes])
-            return 0
+            known = await node.leaders.call(partition, AskBeginnings(partition), Beginnings, ASK_S)
+            return max([*known.enforced, *known.first_minutes])
 
-        last = max(await asyncio.gather(*map(last_epoch, range(min(_LEADERS_ASKED, node.view.settings.partitions)))))
+        replies = await self._replies(range(min(_LEADERS_ASKED, node.view.settings.partitions)), last_epoch)
+        last = max(replies.values(), default=0)
         return last == orders.FIRST.epoch.number or orders.known(node.view, last) is not None
 
-    async def _ask(self, name: str) -> KnownFields | None:
-        with suppress(KestrelError):
-            return await self._node.network.call(name, AskFields(), KnownFields, ASK_S)
-        return None
+    async def _ask(self, name: str) -> KnownFields:
+        return await self._node.network.call(name, AskFields(), KnownFields, ASK_S)
+
+    async def _replies(self, peers: Iterable[K], ask: Callable[[K], Awaitable[V]]) -> dict[K, V]:
+        async def note(peer: K) -> None:
+            try:
+                replies[peer] = await ask(peer)
+            except KestrelError:
+                self._resting[peer] = time.monotonic() + REST_S
+
+        replies: dict[K, V] = {}
+        await asyncio.gather(*(note(peer) for peer in peers if self._resting.get(peer, 0) <= time.monotonic()))
+        return replies
 
 
 async def _fields(node: Host) -> Fields:

@@ -41,9 +41,10 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     async def get(path: str, seconds: float = patience) -> Any:
         return (await transport.call(Request("GET", path), seconds)).json()
 
+    question = Request("GET", "/v1/measured-fields")
     for _ in range(len(transport.gateways)):  # They are taken in turn, and those of 0.5.0 lack the path.
         with suppress(NotFound):
-            fields = await get("/v1/measured-fields")
+            fields = (await transport.call(question, patience)).json()
             sums = [(kind, each["field"]) for each in fields["sums"] for kind in each["types"]]
             return _with_more(mapping, sums, fields["views"])
     try:
@@ -53,6 +54,8 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     try:
         orders = (await get("/v1/epochs", min(patience, EPOCHS_S)))["epochs"]
     except (Denied, NotFound, Unavailable):
+        if question.in_doubt and mapping.knows_fields is None:
+            raise Unavailable("a gateway that may name the summed fields can't answer; see `kestrel status`") from None
         return replace(mapping, knows_fields=bool(mapping.knows_fields))
     epochs = [each for each in orders if each["state"] != "cancelled" or each["activated"]]
     sums = [pair for each in epochs for pair in each.get("sums", {}).items()]
