@@ -12,7 +12,7 @@
   | Also merging the archives of retired shares at once | 37. Not kept: it would add merges just after each resize. |
 
   Two thirds of the rest is the plain recount. One sample for all periods would save most of that, but would check less.
-- **The same run on the fixed code** answered all 24 calls, the slowest in 46 s. That is no better than the third run, so only the measurement on one backup shows the gain.
+- **The same run on the fixed code** passed. It answered all 24 calls, the slowest in 46 s. That is no better than the third run, so only the measurement on one backup shows the gain.
 - **Wrong guesses:**
   - That compaction had stopped. The partitions listed 437 and 350 archives: resizes had made 15 shares, which are merged apart, and each keeps its unfilled tiers until its day is quiet. The disks held up to 3,400 a partition, since a restart begins the wait before a replaced file is deleted again. Those were nearly all gone four minutes after the last fault.
   - That a load of 100 alone had starved the worker. The second run had a load of about 20 on 32 cores.

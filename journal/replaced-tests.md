@@ -120,4 +120,16 @@ A model that wrote none of the changes read each one. No limit, load or seed was
 
 ## The simulated fleet's sender
 
-[Bug 956](bug-956-simulated-sender-keeps-its-series.md) gives each attempt in `tests/simulator/fleet/traffic.py` a new series, as a gateway's resend has. Limits, loads, seeds and assertions are the same. Only its author has checked that so far.
+[Bug 956](bug-956-simulated-sender-keeps-its-series.md) gives each attempt in `tests/simulator/fleet/traffic.py` a new series, as a gateway's resend has. Limits, loads, seeds and assertions are the same.
+
+## After `21721d37`
+
+Three models that wrote none of the changes read them, that one included, and found each as strict as before.
+
+| Change | Remark |
+|---|---|
+| Bug 868's set-up | Stricter, since its mark is gone |
+| The simulator's dashboards skip answers at lost cursors | After a loss, they would not notice a sound cursor that is refused. |
+| `test_joined_archives.py` and the planted `no_fence` | Every seed still runs with every check. |
+| `test_held.py` | It fails without the reminders. `test_slow_downloads.py` now checks their interval. |
+| `test_slow_rules.py`, `test_rates.py` and the fakes | They only check more. |
