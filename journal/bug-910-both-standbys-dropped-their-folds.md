@@ -8,6 +8,7 @@
 - **Wrong guess:** that two holders had divided the same piece.
 - **What remains:** seeds 22 and 51 still read again. In both, a new stripe hands over to its planned leader, and its third replica begins a fold in the new term.
   An answer that was under way before the dismissal can also still mislead the leader. Both cost only time.
+  `tests/known_bugs/test_910_events_read_twice.py` shows the first: with seed 22, 50 events take 100 reads. It tries up to 60 seeds, and its mark is not strict, since schedules shift.
 - **Cost:** none known. No message changed.
 - **Test:** `tests/simulator/test_standby.py`. Four of its twelve seeds failed without the fix. It was not shown on real nodes.
 - **A changed test:** the new timing left seed 0 of `test_the_promises_hold_while_archives_are_joined` without a joined archive of a stripe. Seeds 1 to 7 still have one, and all eight keep the promises.

@@ -10,3 +10,6 @@
 An order that is activated as it is made still passes over a silent partition's lost archives. Its replay then waits for them, and no preview has promised anything.
 
 **Test.** `tests/node/test_activation_without_a_leader.py`
+
+**Still open.** That order contradicts `docs/lost-files.md`, by which a replay over an absent archive can't be activated.
+`tests/known_bugs/test_929_order_beside_a_silent_partition.py` is expected to fail: an order that has just got 409 gets 202 once two of three nodes are killed.

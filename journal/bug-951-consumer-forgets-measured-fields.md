@@ -7,3 +7,4 @@
 - **Not covered:** a process that starts between the restore and the repeated replay has never heard of the field. The runbook now says to start none then.
 - **Cost:** after a replay is cancelled, a running consumer still keeps its keys, and a running pipe still rejects rows that its sum couldn't take.
 - **Test:** `tests/loading/test_remembered_fields.py`.
+- **Test of what is not covered:** `tests/known_bugs/test_951_consumer_started_after_a_restore.py`, expected to fail. An impression at 2 sums to 0. With the replay first, it sums to 2.

@@ -1,0 +1,78 @@
+"""Three reasons why replacing a disk is slow after many resizes and restarts. None of these tests measures time."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+from kestrel.files.garbage import READER_ROUNDS, Collector, Verdicts
+from kestrel.files.holdings import Holding, Holdings
+from kestrel.storage.copies import Copies
+from kestrel.storage.store import FileStore
+from kestrel.timeline.files import FileRef
+from tests.known_bugs.expecting import known_bug, require
+from tests.simulator.loop import VirtualLoop
+from tests.simulator.run import simulate
+from tests.simulator.test_named_failures import SEED
+from tests.simulator.test_stripes import SpreadScene
+
+
+@known_bug("bug 902: repairs go in rounds, and each waits for its slowest file")
+def test_one_slow_file_holds_up_no_other():
+    names = [f"0/{number}.parquet" for number in range(200)]
+    holding = Holding(refs={name: FileRef(name, "archive", 1000, b"", 1, 0, 1) for name in names})
+    seconds = iter([60])
+
+    async def ensure(ref, urgency):
+        return await asyncio.sleep(next(seconds, 0.01), True)
+
+    async def story():
+        holdings = Holdings(Mock(), Mock(), SimpleNamespace(ensure=ensure, has_room=lambda size: True))
+        holdings.of[0] = holding
+        for name in names:
+            holdings.lacks(name)
+        repairing = asyncio.create_task(holdings.repair())
+        await asyncio.sleep(30)
+        held_up = holdings.missing - 1
+        await asyncio.sleep(60)
+        assert repairing.cancel() and holdings.repaired == len(names)
+        require(not held_up, f"{held_up} files waited for one")
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(story())
+
+
+@known_bug("bug 902: archives of different shares are never merged, even when no stripe has those shares any more")
+def test_the_small_archives_of_retired_shares_are_merged():
+    async def story(world):
+        scene, counts = SpreadScene(world), range(2, 8)
+        for count in counts:
+            await scene.spread(count)
+            await scene.send(*(f"{count}-{number}" for number in range(40)))
+        await scene.spread(0)
+        await scene.end_with(40 * len(counts))
+        await asyncio.sleep(60)
+        archives = len(scene.timeline.select("archive"))
+        require(archives < 16, f"one minute's {40 * len(counts)} events stay in {archives} archives")
+
+    simulate(SEED, story)
+
+
+@known_bug("bug 902: a node counts the leader's answers only in memory")
+async def test_a_node_that_keeps_restarting_deletes_replaced_files(tmp_path):
+    async def retire_all(partition, question, *_):
+        return Verdicts(question.names, [], [])
+
+    async def start_and_run(rounds):
+        node = SimpleNamespace(partitions={}, name="n0", leaders=SimpleNamespace(call=retire_all))
+        collector = Collector(node, Copies(FileStore(tmp_path)), None)
+        for _ in range(rounds):
+            await collector.collect(0, ["0/replaced"])
+
+    (path := tmp_path / "0/replaced").parent.mkdir()
+    path.touch()
+    for _ in range(10):
+        await start_and_run(READER_ROUNDS - 1)
+    was_kept = path.exists()
+    await start_and_run(READER_ROUNDS)
+    assert not path.exists()
+    require(not was_kept, f"the file outlasted {10 * (READER_ROUNDS - 1)} answers that it is retired")
