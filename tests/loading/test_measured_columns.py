@@ -222,6 +222,9 @@ async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_stor
     with pytest.raises(Unavailable, match="latest epoch"):
         await answers.get(None)
     assert failures == ["dead"], "each part of a pipe would wait for it"
+    with pytest.raises(Unavailable, match="latest epoch"):
+        await answers.get(None)
+    assert failures == ["dead"] * 2, "a peer that is needed must be asked again"
 
 
 async def test_an_import_does_not_turn_from_a_failing_gateway_to_one_that_names_no_fields():

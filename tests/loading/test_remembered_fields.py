@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.errors import NotFound
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.measures import with_measured_fields
+from kestrel.loading.measures import fitted, with_measured_fields
 from kestrel.loading.messages import to_events
 from tests.cluster import event
 
@@ -39,3 +39,13 @@ async def test_a_field_is_never_forgotten(release):
 
     mapping = await with_measured_fields(mapping, Gateway(release, {"click": "price"}, ["device"]), 1.0)
     assert (mapping.summed, mapping.viewed) == ({"price": ("click", "impression")}, ("country", "device"))
+
+
+async def test_a_sum_that_is_gone_rejects_no_row():
+    lines = [json.dumps(event(price, price=price)).encode() for price in ("2,50", "free")]
+    mapping = Mapping()
+    for sums, rejected in ({"impression": "price"}, [1]), ({}, []), ({"impression": "price"}, [1]):
+        mapping = await with_measured_fields(mapping, Gateway("0.6.0", sums, []), 1.0)
+        events, reasons = fitted(to_events(lines, Mapping(), []), mapping)
+        assert [*reasons] == rejected
+        assert [json.loads(each)["price"] for each in events.json.to_pylist()] == ["2.50", "free"]

@@ -7,7 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from msgspec import Struct
 
@@ -29,7 +29,6 @@ ASK_S = 2.0
 REST_S = 10.0
 """After the store or a peer has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
 _LEADERS_ASKED = 6
-_CUT_OFF = "this gateway can't learn of the latest epoch; try another"
 
 
 @levels.new
@@ -83,17 +82,21 @@ class Answers:
         view, turn, known = self._node.view, await self._stored_turn(), await self.own(AskFields())
         if view.level < 6:
             if turn is None and not await self._knows_leaders_epochs():
-                raise Unavailable(_CUT_OFF)
+                self._refuse()
         elif turn is None or known.turn < turn:
             groups = [route.nodes for route in view.routes.values()]
             others = await self._replies({name for group in groups for name in group}, self._ask)
             # A log's replicas are on different machines, so its own machine's other nodes are not enough.
             if not any(2 * len(others.keys() & group) > len(group) for group in groups):
-                raise Unavailable(_CUT_OFF)
+                self._refuse()
             known = max([known, *others.values()], key=lambda each: each.turn)
         if turn is not None and known.turn < turn:
             raise Unavailable("this gateway has not yet heard of the latest epoch; try again")
         return json_response(known.fields)
+
+    def _refuse(self) -> NoReturn:
+        self._resting.clear()
+        raise Unavailable("this gateway can't learn of the latest epoch; try another")
 
     async def _stored_turn(self) -> int | None:
         async with self._reading:

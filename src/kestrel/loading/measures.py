@@ -65,9 +65,11 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
 
 def _with_more(mapping: Mapping, sums: Iterable[tuple[str, str]], viewed: Iterable[str]) -> Mapping:
     """Each sum is a type and a field."""
-    pairs = sorted({*sums, *((kind, field) for field, kinds in mapping.summed.items() for kind in kinds)})
+    named = set(sums)
+    pairs = sorted({*named, *((kind, field) for field, kinds in mapping.summed.items() for kind in kinds)})
     summed = {field: tuple(kind for kind, own in pairs if own == field) for _, field in pairs}
-    return replace(mapping, summed=summed, viewed=tuple(sorted({*viewed, *mapping.viewed})), knows_fields=True)
+    former, viewed = frozenset(summed) - {field for _, field in named}, sorted({*viewed, *mapping.viewed})
+    return replace(mapping, summed=summed, formerly_summed=former, viewed=tuple(viewed), knows_fields=True)
 
 
 def fitted(
@@ -101,7 +103,8 @@ def fitted(
             try:
                 text = amounts.plain(text, has_commas and value[0] == '"') if text and is_summed[row] else text
             except ValueError as error:
-                reasons.setdefault(row, f"{field} {shown(text)} {error}")
+                if field not in mapping.formerly_summed:
+                    reasons.setdefault(row, f"{field} {shown(text)} {error}")
             else:
                 if value is not None and value[0] not in "[{":
                     changes[row][field] = text
