@@ -46,6 +46,6 @@ async def test_a_sum_that_is_gone_rejects_no_row():
     mapping = Mapping()
     for sums, rejected in ({"impression": "price"}, [1]), ({}, []), ({"impression": "price"}, [1]):
         mapping = await with_measured_fields(mapping, Gateway("0.6.0", sums, []), 1.0)
-        events, reasons = fitted(to_events(lines, Mapping(), []), mapping)
+        events, reasons = fitted(to_events(lines, Mapping(), []), mapping, {})
         assert [*reasons] == rejected
         assert [json.loads(each)["price"] for each in events.json.to_pylist()] == ["2.50", "free"]
