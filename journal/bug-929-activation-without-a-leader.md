@@ -6,10 +6,8 @@
 
 **Fix.** It waits up to 5 s for every partition, and otherwise the activation gets 503.
 
-**Cost.** A staged replay can't be activated while any partition lacks a leader. Rules without a replay still can.
-An order that is activated as it is made still passes over a silent partition's lost archives. Its replay then waits for them, and no preview has promised anything.
+The check for absent archives had the same mistake, and one silent partition even discarded the others' objections. The first fix left that, although the manual promises a refusal. It now needs every answer too.
 
-**Test.** `tests/node/test_activation_without_a_leader.py`
+**Cost.** No replay can be activated while any partition lacks a leader. Rules without a replay still can.
 
-**Still open.** That order contradicts `docs/lost-files.md`, by which a replay over an absent archive can't be activated.
-`tests/known_bugs/test_929_order_beside_a_silent_partition.py` is expected to fail: an order that has just got 409 gets 202 once two of three nodes are killed.
+**Tests.** `tests/node/test_activation_without_a_leader.py`, and `test_order_beside_a_silent_partition.py` beside it.

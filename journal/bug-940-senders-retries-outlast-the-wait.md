@@ -23,3 +23,6 @@
 - **What remains:** other senders still get 429 or 503 until the pieces are small, and at times afterwards.
   A piece has at least one event of each waiting advertiser, so tens of thousands of advertisers on one slow partition may still be too many. That was not tried.
 - **Test:** `tests/client/test_pieces.py`, and the last in `tests/loading/test_kafka_refusals.py`.
+
+**Still open.** A model that tested the fix paused a sound partition's leader for 3 s, beside a slow one with 500 advertisers. In two runs of three, `consume` then held the sound advertiser up for 6 to 9 s, which it didn't without the fix.
+All lines share one size of piece, since a consumer doesn't know their partitions. The fix stays, because before it a backlog could stand for minutes. `tests/known_bugs/test_940_sound_line_waits_for_slow_ones.py` is expected to fail.

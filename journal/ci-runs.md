@@ -53,6 +53,7 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `6678d206` | Stopped at 99% of its first stage, without a failure | | |
 | `21721d37`, in CI itself | Passed, in 1,552 s | | |
 | `21721d37`, on 24 cores | Passed | | |
+| `0c95e53a` | Passed | | |
 
 ## Repeats
 

@@ -126,11 +126,11 @@ async def read_later(node: Host, begin: Begin) -> Later:
                 is_whole = not await store.get(OUTDATED)
                 if cluster == begin.cluster:
                     later.retired, is_whole = found.retired, is_whole and ids.issuperset(begin.revoked)
+                    # Another restore of its backups will then find this cluster's revocations too.
+                    await store.commit({}, {RESTORED_TO + own: codec.wrap(node.config.namespace.encode())})
                     if settings := await store.get(SHARED + changes.KEY):
                         document = codec.unwrap(settings.value, settings.key)
                         later.types = all_types(changes.newest({changes.KEY: document}))
-                    # Another restore of its backups will then find this cluster's revocations too.
-                    await store.commit({}, {RESTORED_TO + own: codec.wrap(node.config.namespace.encode())})
         except (Damaged, Unavailable) as error:
             if _is_outage(error):
                 raise

@@ -24,14 +24,14 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.measures import check_measures
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rule_sets, rules_since
 from kestrel.epochs.orders import Order
-from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime, with_open_minutes
+from kestrel.epochs.progress import ASK_S, AskBeginnings, AskListlessSince, AskTime, with_open_minutes
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta.store import ABSENT
 from kestrel.partition.screen import check_epoch
 from kestrel.settings import MINUTE_MS
-from kestrel.slowpath.loss_api import ASK_S, require_archives
+from kestrel.slowpath.loss_api import require_archives
 
 ATTEMPTS = 50
 

@@ -27,13 +27,14 @@ from kestrel.files.slices import in_slices, summaries
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.serving.source import confirmed
 from kestrel.settings import END_OF_TIME, MINUTE_MS
-from kestrel.slowpath.loss_api import ASK_S
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute, now_ms
 from kestrel.topics import topic
 from kestrel.troubles import DutyState
+
+ASK_S = 1.0
 
 
 @topic(0xB5CCA71E)

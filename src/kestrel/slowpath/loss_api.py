@@ -1,6 +1,5 @@
 """`POST /v1/lost-files/accept`: an operator gives up a file of which no copy is left."""
 
-import contextlib
 import re
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +8,7 @@ from typing import Any
 from msgspec import Struct
 
 from kestrel.cluster.leaders import Leaders
-from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.errors import Conflict, NotFound
 from kestrel.http.api import Api
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.net.rpc import Network
@@ -19,7 +18,6 @@ from kestrel.times import format_minute
 from kestrel.topics import topic
 
 TIMEOUT_S = 90.0
-ASK_S = 1.0
 
 
 class LostFile(Struct, frozen=True, forbid_unknown_fields=True):
@@ -39,10 +37,9 @@ class AskAbsent(Struct, frozen=True):
 
 
 async def require_archives(leaders: Leaders, start: int) -> None:
-    """An activated replay can't be cancelled, so none is activated that is known to be unable to finish."""
-    with contextlib.suppress(Unavailable):
-        for cause in filter(None, await leaders.each(partial(AskAbsent, start=start), str, ASK_S)):
-            raise Conflict(f"the replay could not finish: {cause}. Or begin the replay after those minutes")
+    """An activated replay can't be cancelled, so every partition must say that it can finish."""
+    for cause in filter(None, await leaders.each(partial(AskAbsent, start=start), str)):
+        raise Conflict(f"the replay could not finish: {cause}. Or begin the replay after those minutes")
 
 
 def install(

@@ -3,10 +3,8 @@
 from tests.backup.story import DAY, days_ago, fill
 from tests.cluster import wait_until
 from tests.known_bugs.clusters import QUICK
-from tests.known_bugs.expecting import known_bug, require
 
 
-@known_bug("bug 929: a partition that doesn't answer is taken to have all its archives")
 def test_an_order_over_an_absent_archive_stays_refused_without_a_leader(start_cluster):
     fill(cluster := start_cluster(*QUICK), start := days_ago(4))
     cluster.stop()
@@ -24,5 +22,4 @@ def test_an_order_over_an_absent_archive_stays_refused_without_a_leader(start_cl
     leader = cluster.index(cluster.leader(0))
     cluster.kill(leader, (leader + 1) % 3)
     reply = cluster.post("/v1/epochs", order, node=(leader + 2) % 3)
-    require(reply.status != 202, "the replay is activated, although it can't finish")
     assert reply.status in (409, 503), reply.body
