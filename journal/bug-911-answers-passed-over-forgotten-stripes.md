@@ -10,3 +10,4 @@
 - **Test:** `test_no_answer_passes_over_the_events_of_forgotten_stripes` in `tests/simulator/test_home_goes_back.py`. All four cases failed without the fix. Another model then showed it on real nodes, with the fix taken out.
 - **What that fix missed,** as the same model found in 4 runs of 11: a lagging follower saw the leader's new layout, and took its own state for whole. A stale answer had 20 of 250,020 events.
   A replica must now also have reached that layout. So in a partition that once lost records, one that is behind a later resize gives no stale answers. The next test in that file shows it, and the finder's script then held 12 times in 12.
+- **Not this bug:** in one of a third model's seven runs, 135,000 events stayed missing. The stripes had dropped them for a step that the home lost. They were saved after the time that `trust-disks` named, and the leader logged their loss.

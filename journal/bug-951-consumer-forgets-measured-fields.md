@@ -5,7 +5,7 @@
 - **Cause:** each answer of the cluster replaced the fields that a consumer or a pipe knew. A restored cluster names none of the later ones until their replay is repeated.
 - **Fix:** answers only add fields. The finder's script now gives 4,000.
 - **Not covered:** a process that starts between the restore and the repeated replay has never heard of the field. The runbook now says to start none then.
-- **What failed:** at first a remembered sum still rejected rows. Another model cancelled a mistaken one, and its pipe rejected every row from then on. Such amounts now pass unchanged.
+- **What failed:** at first a remembered sum still rejected rows. Another model cancelled a mistaken one, and its pipe rejected every row from then on. Such amounts now pass unchanged. A third model showed that this must go by type too, since two sums can share a field.
 - **Cost:** after a replay is cancelled, a running consumer still keeps its keys.
 - **Test:** `tests/loading/test_remembered_fields.py`.
 - **Test of what is not covered:** `tests/known_bugs/test_951_consumer_started_after_a_restore.py`, expected to fail. An impression at 2 sums to 0. With the replay first, it sums to 2.

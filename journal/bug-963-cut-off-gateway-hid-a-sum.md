@@ -9,5 +9,5 @@
   The same model then found three faults in the second fix. An import still turned from a 503 to a gateway of 0.5.0, and now stops instead. A cut-off machine's two nodes vouched for each other, so most of one log's replicas must answer.
   And a dead leader cost each part of a pipe 2 s, so a peer that fails is left alone for 10 s. That pipe then took under 6 s in four runs, and over 25 s in one beside twelve other clusters, which was not traced.
   A slow peer may have been left alone although it was needed. After a 503, all are now asked again.
-- **Cost:** those calls, while the store is silent. Leaders don't name an epoch that is only staged, so its sum counts as declared after the import.
+- **Cost:** those calls, while the store is silent. With an ingest token, an import stops if only gateways of 0.5.0 answer and another is frozen, since that may be the upgraded one. Leaders don't name an epoch that is only staged, so its sum counts as declared after the import.
 - **Test:** the last two in `tests/loading/test_measured_columns.py`.

@@ -133,3 +133,5 @@ Three models that wrote none of the changes read them, that one included, and fo
 | `test_joined_archives.py` and the planted `no_fence` | Every seed still runs with every check. |
 | `test_held.py` | It fails without the reminders. `test_slow_downloads.py` now checks their interval. |
 | `test_slow_rules.py`, `test_rates.py` and the fakes | They only check more. |
+
+A fourth read the later changes. A row with a decimal comma in `test_rates.py` had come to be refused for being short. As it advised, the row now has its last cell, and the test names the cause.

@@ -107,8 +107,8 @@ many1;{DATES[0]};USD;Asia/Tokyo;;1;
 many1;{DATES[0]};;;spring ;0.10;
 many2;;EUR;;;3;by phone
 """
-    Path("bad.csv").write_text(table + "many3;;EUR;;;0,40\n")
-    assert "line 8" in fail(cluster.cli("invoice", "rates", "--file", "bad.csv"))
+    Path("bad.csv").write_text(table + "many3;;EUR;;;0,40;\n")
+    assert "line 8: the cpc is" in fail(cluster.cli("invoice", "rates", "--file", "bad.csv"))
     assert cluster.get("/v1/advertisers/many1/rates").status == 404
     Path("prices.csv").write_text(table)
     assert "2 advertisers" in succeed(cluster, "invoice", "rates", "--file", "prices.csv")

@@ -44,7 +44,8 @@ async def test_a_field_is_never_forgotten(release):
 async def test_a_sum_that_is_gone_rejects_no_row():
     lines = [json.dumps(event(price, price=price)).encode() for price in ("2,50", "free")]
     mapping = Mapping()
-    for sums, rejected in ({"impression": "price"}, [1]), ({}, []), ({"impression": "price"}, [1]):
+    for kinds, rejected in (["impression"], [1]), ([], []), (["impression", "click"], [1]), (["click"], []):
+        sums = dict.fromkeys(kinds, "price")
         mapping = await with_measured_fields(mapping, Gateway("0.6.0", sums, []), 1.0)
         events, reasons = fitted(to_events(lines, Mapping(), []), mapping, {})
         assert [*reasons] == rejected

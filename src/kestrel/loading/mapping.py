@@ -52,8 +52,8 @@ class Mapping:
     """Those that the cluster has. None leaves it to the cluster to reject the others."""
     summed: dict[str, tuple[str, ...]] = field(default_factory=dict)
     """The fields that the cluster sums, and for which types."""
-    formerly_summed: frozenset[str] = frozenset()
-    """Those of them that it no longer names. They are still fitted, but reject no amount."""
+    formerly_summed: frozenset[tuple[str, str]] = frozenset()
+    """The types and fields among them that it no longer names. They are still fitted, but reject no amount."""
     viewed: tuple[str, ...] = ()
     """The fields of its views."""
     knows_fields: bool | None = None

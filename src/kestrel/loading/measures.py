@@ -68,7 +68,7 @@ def _with_more(mapping: Mapping, sums: Iterable[tuple[str, str]], viewed: Iterab
     named = set(sums)
     pairs = sorted({*named, *((kind, field) for field, kinds in mapping.summed.items() for kind in kinds)})
     summed = {field: tuple(kind for kind, own in pairs if own == field) for _, field in pairs}
-    former, viewed = frozenset(summed) - {field for _, field in named}, sorted({*viewed, *mapping.viewed})
+    former, viewed = frozenset(pairs) - named, sorted({*viewed, *mapping.viewed})
     return replace(mapping, summed=summed, formerly_summed=former, viewed=tuple(viewed), knows_fields=True)
 
 
@@ -94,7 +94,8 @@ def fitted(
         is_loose[rows] = ~members.are_named(named, field)
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
-        has_commas = shows_commas
+        former, has_commas = mapping.formerly_summed, shows_commas
+        is_checked = _are_summed(events, field, mapping, former) if former else is_summed
         if commas and not has_commas and (is_undecided := _are_undecided(raw, is_summed)).any():
             has_commas = commas.are_elsewhere(int(events.lines[is_undecided.argmax()]))
         needs_look = is_loose | (is_summed & has_commas) | _are_odd(raw, field, is_summed, mapping)
@@ -103,7 +104,7 @@ def fitted(
             try:
                 text = amounts.plain(text, has_commas and value[0] == '"') if text and is_summed[row] else text
             except ValueError as error:
-                if field not in mapping.formerly_summed:
+                if is_checked[row]:
                     reasons.setdefault(row, f"{field} {shown(text)} {error}")
             else:
                 if value is not None and value[0] not in "[{":
@@ -157,12 +158,13 @@ def _members_for(field: str, members: Members, mapping: Mapping, columns: Collec
     return named
 
 
-def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:
+def _are_summed(events: Events, field: str, mapping: Mapping, without: Collection[tuple[str, str]] = ()) -> Mask:
     is_summed = np.zeros(len(events.lines), np.bool_)
     if field in mapping.summed and not mapping.verbatim:
         columns, valid, _ = events.decoded(mapping.added_types or ())
         types = columns.to_arrow(("type",))["type"].combine_chunks()
-        is_summed[valid] = mask_of(pc.is_in(types, pa.array(mapping.summed[field])))
+        kinds = [kind for kind in mapping.summed[field] if (kind, field) not in without]
+        is_summed[valid] = mask_of(pc.is_in(types, pa.array(kinds, pa.string())))
     return is_summed
 
 
