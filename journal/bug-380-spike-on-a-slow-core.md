@@ -1,6 +1,6 @@
 # Bug 380: after a spike in long bodies, a slow core does not catch up
 
-**Status:** closed. The backlog drains at about the speed of its core.
+**Status:** open on a slow core. The backlog drains at about the speed of its core.
 
 ## How it showed
 

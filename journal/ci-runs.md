@@ -54,6 +54,8 @@ Apart from the first, each is `.ci/run` in a fresh clone, on 32 cores that other
 | `21721d37`, in CI itself | Passed, in 1,552 s | | |
 | `21721d37`, on 24 cores | Passed | | |
 | `0c95e53a` | Passed | | |
+| `6243cd2d` | 1 failed | `billing/test_adjustments.py` | Its fake client lacked the transport that the fix of bug 965 had begun to use. |
+| `c46075d4` | Still running when this was written | | It began before that fake was mended. |
 
 ## Repeats
 

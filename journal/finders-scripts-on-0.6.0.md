@@ -38,3 +38,8 @@ Their set-ups were adapted, and their checks left alone.
 
 **A lead.** A stricter test in the simulated fleet restarted only the archive's holders, and failed with the fix in place. The copies spread, but two sends stayed unsaved for 90 s, and status named no problem.
 They got `not_leader`. The cause was not found, and may lie in the simulated sender. That test was not added.
+
+## All 180 on `0908773e`
+
+174 held, beside the full tests. The same four had no verdict, and bug 376's failed.
+So did `spike_leaves_cluster_stuck`, with 97,000 events/s in its last 30 s. [Both releases fail it on a slow core](bug-380-spike-on-a-slow-core.md).

@@ -5,6 +5,7 @@ import asyncio
 import json
 from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow.compute as pc
 import pytest
@@ -63,8 +64,13 @@ def test_adjustments_that_fit_no_invoice_get_several(tmp_path: Path, monkeypatch
 
 def test_a_run_names_the_advertiser_that_is_refused_and_bills_the_rest(capsys) -> None:
     class Cluster:
-        async def call(self, *_, **__):
-            return {"advertisers": [{"advertiser": name, "rates": True} for name in "abc"]}
+        def __init__(self):
+            self.transport, self.timeout = self, 30
+
+        async def call(self, *_):
+            return SimpleNamespace(
+                json=lambda: {"advertisers": [{"advertiser": each, "rates": True} for each in "abc"]}
+            )
 
         async def invoice(self, advertiser, *_, **__):
             if advertiser == "a":
