@@ -4,7 +4,7 @@ A cluster writes and sends only what its level allows, and the level rises only 
 See `docs/upgrading.md`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cache
 from typing import Any, Final, NamedTuple, TypeVar, get_args
 
@@ -15,44 +15,49 @@ from kestrel.errors import Conflict
 
 T = TypeVar("T")
 
-RELEASE: Final = "0.6.0"
-RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0"}
+RELEASE: Final = "0.7.0"
+RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0", 7: "0.7.0"}
 """The first release that knows each level."""
 OLDEST: Final = min(RELEASES)
 """Whatever states no level has this one."""
 NEWEST: Final = max(RELEASES)
+"""Only the code of upgrades may use this, as `pyproject.toml` enforces. Behaviour goes by the number of its level."""
 _LEAVES = frozenset((str, int, bool, bytes, type(None)))
 
 
 class Since(NamedTuple):
-    """Marks a field, as in `name: Annotated[int, levels.NEW] = 0`. Its default must mean what lower levels do."""
+    """Marks a field, as in `name: Annotated[int, levels.Since(6)] = 0`. Its default must mean what lower levels do."""
 
     level: int
 
-
-SINCE_5: Final = Since(5)
-NEW: Final = Since(NEWEST)
 
 KINDS: dict[type, int] = {}
 """The level that added each kind of record or message."""
 
 
-def since_5(kind: type[T]) -> type[T]:
-    KINDS[kind] = 5
-    return kind
+def since(level: int) -> Callable[[type[T]], type[T]]:
+    """Marks a kind of record or message with the level that added it."""
+
+    def mark(kind: type[T]) -> type[T]:
+        KINDS[kind] = level
+        return kind
+
+    return mark
 
 
-def new(kind: type[T]) -> type[T]:
-    KINDS[kind] = NEWEST
-    return kind
-
-
-def require(level: int, what: str, needed: int = NEWEST) -> None:
+def require(level: int, what: str, needed: int) -> None:
     if level < needed:
         raise Conflict(
             f"{what} needs level {needed}, and the cluster is at level {level}. "
             f"Once every node runs Kestrel {RELEASES[NEWEST]}, run `kestrel cluster finish-upgrade`"
         )
+
+
+def check_known(value: object, level: int, doing: str) -> None:
+    """Raises if the value holds anything that the level lacks."""
+    if level < NEWEST and (name := novelty(value, level)):
+        needed = next(each for each in range(level + 1, NEWEST + 1) if not novelty(value, each))
+        require(level, f"{doing} {name}", needed)
 
 
 def novelty(value: object, level: int) -> str:
@@ -84,6 +89,8 @@ def new_fields(kind: Any, level: int = OLDEST) -> dict[str, Any]:
 
 def trimmed(value: object, level: int = OLDEST) -> object:
     """For an encoder: the value without the unused fields that the level lacks, which its release might refuse."""
+    if level >= NEWEST:
+        return value
     if isinstance(value, Struct):
         if not _may_have_new_fields(type(value), level):
             return value

@@ -31,7 +31,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Once a new lateness has changed their length: (first minute, first generation, minutes in each), in order."""
     id_salt: bytes | UnsetType = UNSET
     """Only a timeline's settings have it: it stays with that timeline's indexes and runs, also in a restore."""
-    later_salt: Annotated[LaterSalt | UnsetType, levels.SINCE_5] = UNSET
+    later_salt: Annotated[LaterSalt | UnsetType, levels.Since(5)] = UNSET
 
     @property
     def salt(self) -> bytes:
@@ -106,9 +106,9 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """The operator was told that earlier minutes are gone, so the floor may leap to here."""
     closed_until: int = 0
     """Earlier windows had closed when it was made, and a longer lateness doesn't reopen them."""
-    types: Annotated[tuple[str, ...] | UnsetType, levels.SINCE_5] = UNSET
+    types: Annotated[tuple[str, ...] | UnsetType, levels.Since(5)] = UNSET
     """All that have been added so far."""
-    counts: Annotated[CountsRetention | UnsetType, levels.NEW] = UNSET
+    counts: Annotated[CountsRetention | UnsetType, levels.Since(6)] = UNSET
     """Until an operator sets it, counts expire with the raw records."""
 
     @property

@@ -203,9 +203,9 @@ def test_a_stored_order_that_no_log_can_hold_is_passed_over():
     assert next(orders.after(view, 1)).epoch.number == 3
     assert "64 bits" in orders.known(view, 2).problem and not orders.known(view, 2).activated
     with pytest.raises(Invalid, match="can't hold this BeginEpoch"):
-        readable(BeginEpoch(bad.epoch, None))
+        readable(BeginEpoch(bad.epoch, None), 7)
     with pytest.raises(Invalid, match="can't hold this BeginEpoch"):
-        readable(BeginEpoch(Epoch(2), "not a minute"))
+        readable(BeginEpoch(Epoch(2), "not a minute"), 7)
 
 
 def test_a_cancelled_order_keeps_only_short_rules():

@@ -23,7 +23,7 @@ class Home:
         self.timeline, self.time = Timeline(SETTINGS), 1000 * MINUTE_MS + 30_000
 
     def write(self, record, positions=1):
-        entry = Entry(self.timeline.position + 1, positions, self.time, False, records.readable(record))
+        entry = Entry(self.timeline.position + 1, positions, self.time, False, records.readable(record, 7))
         return self.timeline.apply(entry) is not None
 
     def gathered(self, events=0, **fields):

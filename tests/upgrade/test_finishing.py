@@ -67,7 +67,7 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n3", node=0).status == 200, "its removal")
     finish = [*clusters.KESTREL, "cluster", "finish-upgrade", "--dir", cluster.dir]
     for _ in range(2):
-        assert "level 6" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
+        assert "level 7" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert cluster.status(1)["level"] == 6 and not unfinished(cluster, 1)
     assert b"kestrel_upgrade_unfinished 0.0" in cluster.get("/metrics", node=0).body
 
@@ -78,7 +78,7 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     assert "newer Kestrel" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
     assert contents(cluster.node_dir(2)) == before
     cluster.wipe(2)
-    assert "needs Kestrel 0.6.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+    assert "needs Kestrel 0.7.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
     cluster.restart(2)
     cluster.wait_healthy()
     assert cluster.send([event("afterwards")]).status == 200

@@ -29,7 +29,7 @@ def shapes(earlier):
 
 def test_the_same_topics_are_served(shapes, earlier):
     old, new = (each["topics"] for each in shapes)
-    assert len(old) == {4: 100, 5: 110}[earlier.level]
+    assert len(old) == {4: 100, 5: 110, 6: 132}[earlier.level]
     assert old == new
 
 
@@ -37,12 +37,12 @@ def test_the_same_kinds_of_record_are_logged(shapes):
     assert shapes[0]["records"] == shapes[1]["records"]
 
 
-def test_no_shape_has_changed(shapes):
+def test_no_shape_has_changed(shapes, earlier):
     old, new = (each["structs"] for each in shapes)
     assert {"Timeline", "Cutover", "Route", "Cluster", "Bundle", "Status"} <= old.keys() & new.keys()
     del old["_Reply"]  # What we read of etcd's answers. No node sends or stores it.
     old.pop("Segment", None)  # A node gives it only to its own workers.
-    for step in old.get("Step", ()):  # Only a home's own worker is given these.
+    for step in old.get("Step", ()) if earlier.level < 6 else ():  # Only a home's own worker is given these.
         step.remove("striped_counts: BytesType()")
     kept = {name: [each for each in old[name] if each in new[name]] for name in old.keys() & new.keys()}
     assert not {name: (old[name], new[name]) for name in kept if len(kept[name]) < min(len(old[name]), len(new[name]))}
@@ -70,13 +70,13 @@ def test_no_part_of_a_record_drops_an_unknown_field():
 class Sparse(Struct, omit_defaults=True):
     required: int
     flag: bool = True
-    added: Annotated[bool, levels.NEW] = False
+    added: Annotated[bool, levels.Since(6)] = False
     count: int = 0
 
 
 class Tagged(Struct, array_like=True, tag=7):
     required: int
-    added: Annotated[int, levels.NEW] = 0
+    added: Annotated[int, levels.Since(6)] = 0
 
 
 @pytest.mark.parametrize("value", [Sparse(0, False), Tagged(0)])
@@ -86,7 +86,7 @@ def test_trimming_keeps_all_that_is_not_new(value):
 
 class Widened(Struct):
     old: int = 0
-    added: Annotated[list[int], levels.NEW] = []
+    added: Annotated[list[int], levels.Since(6)] = []
 
 
 def test_a_new_field_is_refused_below_its_level_at_any_depth_unless_it_has_its_default():

@@ -88,9 +88,9 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     highest_advertiser: str
     definition: int
     """The version of the definition under which `duplicate` was decided; 0 if readers must decide again."""
-    added_types: Annotated[bool, levels.SINCE_5] = False
+    added_types: Annotated[bool, levels.Since(5)] = False
     """Whether it has events of added types. If not, counting has no need to read `type`."""
-    in_log_order: Annotated[bool, levels.NEW] = False
+    in_log_order: Annotated[bool, levels.Since(6)] = False
     """It has the pages of `copied.py`. Every other row group is sorted by advertiser."""
 
 
@@ -107,7 +107,7 @@ class Origin(Struct, frozen=True, gc=False):
 class _Listing(Struct):
     format: int
     groups: msgspec.Raw
-    origin: Annotated[Origin | None, levels.NEW] = None
+    origin: Annotated[Origin | None, levels.Since(6)] = None
 
 
 def describe(groups: Sequence[Group], origin: Origin | None = None) -> dict[str, str]:

@@ -46,7 +46,7 @@ class _Header(Struct, frozen=True, omit_defaults=True):
     counts: Extent
     epochs: list[tuple[int, int, int]]
     """The ranges of minutes that have counts, each with the number of the epoch that they were counted under."""
-    shelf: Annotated[list[tuple[int, Extent]], levels.NEW] = []
+    shelf: Annotated[list[tuple[int, Extent]], levels.Since(6)] = []
     """Further rows of views, as `Shelf.export` gives them."""
 
 

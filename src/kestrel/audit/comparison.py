@@ -41,7 +41,7 @@ class Difference(Struct, frozen=True):
     epoch: int
     served: Tally
     recounted: Tally
-    view: Annotated[str, levels.SINCE_5] = ""
+    view: Annotated[str, levels.Since(5)] = ""
     """If set, `campaign` is a key of that view, as JSON."""
 
     @property

@@ -119,7 +119,7 @@ async def _adopt(node: Host, request: Adopt) -> bool:
     if partition.timeline.restored:
         return await _adopt(node, request)
     timeline = partition.timeline
-    levels.require(timeline.level, "a restore")
+    levels.require(timeline.level, "a restore", 6)
     if not _is_blank(partition):
         raise Conflict(f"partition {number} has taken events since the restore began; restore onto a new cluster")
     if missing := backup.files.keys() - backup.absent.keys() - timeline.files.keys():

@@ -21,7 +21,7 @@ from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-FORMATS = {4: 3, 5: 4, 6: 5}
+FORMATS = {4: 3, 5: 4, 6: 5, 7: 6}
 """By the cluster's level, so that the previous release can restore a backup that was taken during an upgrade.
 
 Format 2 records the definition of epoch 1. Each later one has fields that the releases before it would ignore.
@@ -47,7 +47,7 @@ class Manifest(Struct, frozen=True):
     namespace: str = ""
     """Formats before 3 name none."""
     ancestors: tuple[str, ...] = ()
-    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    level: Annotated[int, levels.Since(5)] = levels.OLDEST
     """The highest level of the cluster and of its timelines."""
 
 

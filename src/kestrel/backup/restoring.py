@@ -55,7 +55,7 @@ def install(node: Host) -> None:
 async def _begin(node: Host, request: Request) -> Response:
     begin = request.json(Begin)
     await revoking.check_request(begin)
-    levels.require(node.view.level, "a restore")
+    levels.require(node.view.level, "a restore", 6)
     if begin.settings != node.view.settings:
         raise Conflict(
             "the backup was counted under other settings than this cluster's; "

@@ -48,8 +48,8 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
     cpm: str | None = None
     cpc: str | None = None
     causes: tuple[Cause, ...] = ()
-    types: Annotated[dict[str, TypeUsage] | None, levels.SINCE_5] = None
-    prices: Annotated[dict[str, TypePrice] | None, levels.SINCE_5] = None
+    types: Annotated[dict[str, TypeUsage] | None, levels.Since(5)] = None
+    prices: Annotated[dict[str, TypePrice] | None, levels.Since(5)] = None
 
     @property
     def usage(self) -> Usage:

@@ -7,7 +7,7 @@ from pickle import PickleBuffer
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
@@ -55,7 +55,7 @@ class Pricing(Struct, frozen=True):
     is_sure_of_time: bool
     floor: int
     if_done: bool = False
-    level: int = levels.NEWEST
+    level: int = 6
     types: tuple[str, ...] = BUILT_IN_TYPES
 
 

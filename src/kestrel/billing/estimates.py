@@ -43,7 +43,7 @@ class Change(Struct):
     clicks: int
     currency: str | None
     amount: str | None
-    types: Annotated[dict[str, TypeUsage] | UnsetType, levels.SINCE_5] = UNSET
+    types: Annotated[dict[str, TypeUsage] | UnsetType, levels.Since(5)] = UNSET
 
     @classmethod
     def of(cls, advertiser: str, parts: Mapping[int, Billable], currency: str | None, amount: str | None) -> "Change":

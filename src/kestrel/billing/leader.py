@@ -102,7 +102,7 @@ class Issue(Struct, frozen=True):
     dry_run: bool = False
     by: Author | None = None
     shows_author: bool = False
-    accepts_missing: Annotated[bool, levels.SINCE_5] = False
+    accepts_missing: Annotated[bool, levels.Since(5)] = False
 
 
 @topic(0x32636407)

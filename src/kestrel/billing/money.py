@@ -53,7 +53,7 @@ class Price(NamedTuple):
 class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     cpm: str | None = None
     cpc: str | None = None
-    prices: Annotated[dict[str, TypePrice], levels.SINCE_5] = {}
+    prices: Annotated[dict[str, TypePrice], levels.Since(5)] = {}
     """An entry replaces the default one for its type."""
 
     def named(self) -> Iterator[tuple[str, str]]:
@@ -81,7 +81,7 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
     cpm: str = "0"
     cpc: str = "0"
     campaigns: dict[str, CampaignRates] = {}
-    prices: Annotated[dict[str, TypePrice] | UnsetType, levels.SINCE_5] = UNSET
+    prices: Annotated[dict[str, TypePrice] | UnsetType, levels.Since(5)] = UNSET
 
     def check(self) -> None:
         check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices or {}), self.campaigns)

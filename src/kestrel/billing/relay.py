@@ -27,7 +27,7 @@ class ReadPiece(Struct, frozen=True):
     ticket: int
 
 
-@levels.new
+@levels.since(6)
 @topic(0x5D17C8B3)
 class KeepPieces(Struct, frozen=True):
     """Their reader is slow, but still there. Sent at any level, since earlier releases drop it."""

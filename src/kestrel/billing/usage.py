@@ -20,7 +20,7 @@ class TypeUsage(Struct, frozen=True, omit_defaults=True, gc=False):
 class Usage(Struct, frozen=True, array_like=True, gc=False):
     impressions: int = 0
     clicks: int = 0
-    types: Annotated[dict[str, TypeUsage] | None, levels.SINCE_5] = None
+    types: Annotated[dict[str, TypeUsage] | None, levels.Since(5)] = None
 
     @classmethod
     def of(cls, tally: Tally) -> "Usage":

@@ -28,7 +28,7 @@ class Pass(Struct, frozen=True):
     buckets: bytes | None = None
     """Those of the sketch whose keys are wanted. None wants all keys."""
     most_bytes: int = limits.BREAKDOWN_FIRST_BYTES
-    types_of: Annotated[bytes | None, levels.SINCE_5] = None
+    types_of: Annotated[bytes | None, levels.Since(5)] = None
     """The rows that the answer lists. If it has these, the pass only finds `Found.types`."""
 
 
@@ -41,7 +41,7 @@ class Found(Struct, frozen=True):
     sketch: bytes | None = None
     row_bytes: int = 0
     """The size of a row, on average, where there were too many."""
-    types: Annotated[bytes | None, levels.SINCE_5] = None
+    types: Annotated[bytes | None, levels.Since(5)] = None
     """Set if there are added or summed types. See `types.py`."""
 
     @property

@@ -71,7 +71,7 @@ class Machine(Struct, forbid_unknown_fields=True, kw_only=True):
     expected_nodes: int | None = None
     gone_after: str | None = None
     archive: str | None = None
-    moved_from: Annotated[str | None, levels.SINCE_5] = None
+    moved_from: Annotated[str | None, levels.Since(5)] = None
     log_level: str | None = None
     plaintext: bool = False
     tls: TlsFiles | None = None

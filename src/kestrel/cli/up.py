@@ -58,7 +58,7 @@ class Setup(Struct, frozen=True):
     etcd: str
     namespace: str
     archive: str = ""
-    moved_from: Annotated[str, levels.SINCE_5] = ""
+    moved_from: Annotated[str, levels.Since(5)] = ""
 
 
 class _Gateway(Struct, frozen=True):

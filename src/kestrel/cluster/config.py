@@ -84,7 +84,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """A node that is silent for this long is replaced."""
     archive: str = ""
     """The bucket, as s3://BUCKET/PREFIX, to which the partitions that this node leads move old records."""
-    moved_from: Annotated[str, levels.SINCE_5] = ""
+    moved_from: Annotated[str, levels.Since(5)] = ""
     """An earlier `archive` of this very cluster, in which it goes on deleting what expires."""
     up_dir: Path | None = None
     """The folder of the `kestrel up` that runs it, which the commands that status suggests must name."""

@@ -33,7 +33,7 @@ FILE_NAME = "identity"
 PLACE_NAME = "place"
 _SPARE_NAMES = 3
 _DAMAGE = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
-FOLDER_FORMATS = {4: 2, 5: 3, 6: 4}
+FOLDER_FORMATS = {4: 2, 5: 3, 6: 4, 7: 5}
 """Of a node's folder as a whole, at each level. A release refuses a format that it doesn't know."""
 FOLDER_FORMAT = FOLDER_FORMATS[levels.NEWEST]
 
@@ -59,9 +59,9 @@ class _Place(Struct, frozen=True):
 
     identity_born_ns: int
     mark_born_ns: int
-    reserved_ns: Annotated[int, levels.NEW] = 0
+    reserved_ns: Annotated[int, levels.Since(6)] = 0
     """The birth of a mark for which space was reserved. Earlier releases ignore these two."""
-    overwritten_ns: Annotated[int, levels.NEW] = 0
+    overwritten_ns: Annotated[int, levels.Since(6)] = 0
     """When a copy was last written over the mark."""
 
 

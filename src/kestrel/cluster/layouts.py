@@ -27,7 +27,7 @@ class Layout(Struct, frozen=True):
     serials: int = 0
     """The highest that has been used."""
     draining: bool = False
-    retiring: Annotated[tuple[tuple[int, ...], ...], levels.NEW] = ()
+    retiring: Annotated[tuple[tuple[int, ...], ...], levels.Since(6)] = ()
     """The earlier sets of stripes whose events are not all archived yet, oldest first."""
 
     @property
@@ -51,7 +51,7 @@ class Wish(Struct, frozen=True):
     by_operator: bool = False
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x4C9E03F6)
 class AskLayout(Struct, frozen=True):
     """For the home's leader, so that gateways find new stripes even while the metadata store is down."""
@@ -59,7 +59,7 @@ class AskLayout(Struct, frozen=True):
     home: int
 
 
-@levels.new
+@levels.since(6)
 @topic(0x6B2D94E8)
 class CheckSpreading(Struct, frozen=True):
     """For the home's leader. It raises `Conflict` if the partition has to stay on one log."""

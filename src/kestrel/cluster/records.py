@@ -70,10 +70,10 @@ class Cluster(Struct, frozen=True):
     """Clusters that were created before release 0.4.0 have none."""
     created: int = 0
     """In epoch seconds. 0 if that was before release 0.4.0."""
-    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
-    first_level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    first_level: Annotated[int, levels.Since(5)] = levels.OLDEST
     """The level that it was created at, and so that of each log's first entry."""
-    upgraded: Annotated[int, levels.SINCE_5] = 0
+    upgraded: Annotated[int, levels.Since(5)] = 0
     """When its last upgrade was finished, in epoch milliseconds."""
 
     @property

@@ -72,7 +72,7 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     waiting: str = ""
     """Why this replica can't lead, follow or take over, in words for an operator. Empty if nothing holds it up."""
     obstacle: Obstacle | None = None
-    unanswered: Annotated[tuple[str, ...], levels.NEW] = ()
+    unanswered: Annotated[tuple[str, ...], levels.Since(6)] = ()
     """The replicas that have not answered its takeover, whose disks may therefore be sound."""
 
     events_per_s: float = 0.0
@@ -97,8 +97,8 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     """Work under way, in words: "replay of epoch 2: 1,000 events"."""
     alarms: tuple[str, ...] = ()
     """Whatever else an operator must know, in words: the two paths differed, events are refused, clocks disagree."""
-    cores: Annotated[float, levels.NEW] = 0.0
-    bytes_per_s: Annotated[int, levels.NEW] = 0
+    cores: Annotated[float, levels.Since(6)] = 0.0
+    bytes_per_s: Annotated[int, levels.Since(6)] = 0
     """What leading it has just cost, and for how much. See `control/effort.py`."""
 
 
@@ -124,12 +124,12 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     slow: str = ""
     """What is slower on its machine than on others: "network", "disk" or "processor"."""
     alarms: tuple[str, ...] = ()
-    release: Annotated[str, levels.SINCE_5] = levels.RELEASES[levels.OLDEST]
-    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    release: Annotated[str, levels.Since(5)] = levels.RELEASES[levels.OLDEST]
+    level: Annotated[int, levels.Since(5)] = levels.OLDEST
     """The level that it has reached, with all the partitions that it leads."""
-    nearest_zone_ms: Annotated[int, levels.SINCE_5] = 0
+    nearest_zone_ms: Annotated[int, levels.Since(5)] = 0
     """Its usual round trip to the nearest other zone. 0 if it knows none."""
-    has_room: Annotated[bool, levels.NEW] = False
+    has_room: Annotated[bool, levels.Since(6)] = False
     """Its loop and its cores could take more work."""
-    refused_bytes_per_s: Annotated[dict[int, int], levels.NEW] = {}
+    refused_bytes_per_s: Annotated[dict[int, int], levels.Since(6)] = {}
     """By log, what its gateway has just refused."""

@@ -126,7 +126,7 @@ def counts_retention(order: NewSettings, settings: Settings, level: int) -> int:
     """0 if the order has none."""
     if order.counts_retention is None:
         return 0
-    levels.require(level, "a retention of counts")
+    levels.require(level, "a retention of counts", 6)
     if not settings.retention_ms <= (given := parse_duration(order.counts_retention, "counts_retention")) <= LONGEST_MS:
         raise Invalid(
             f"counts can't expire before their raw records, so counts_retention must lie between the retention of "

@@ -42,7 +42,7 @@ class InForce(Struct, frozen=True):
     floor: int
     change: Change | None
     closed_until: int
-    counts_floor: Annotated[int | None, levels.NEW] = None
+    counts_floor: Annotated[int | None, levels.Since(6)] = None
     """Where counts have a retention of their own."""
 
 
@@ -50,7 +50,7 @@ class InForce(Struct, frozen=True):
 class AskLoss(Struct, frozen=True):
     partition: int
     floor: int
-    counts_floor: Annotated[int | None, levels.NEW] = None
+    counts_floor: Annotated[int | None, levels.Since(6)] = None
 
 
 @topic(0xBE430715)

@@ -27,7 +27,7 @@ WAIT_S = 5.0
 _LOOK_EVERY_S = 0.02
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x5D1C7A92)
 class AwaitTypes(Struct, frozen=True):
     """Answered once the node takes events of these types."""

@@ -25,7 +25,7 @@ class NewSettings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 class Durations(Struct, frozen=True):
     lateness: str
     retention: str
-    counts_retention: Annotated[str | UnsetType, levels.NEW] = UNSET
+    counts_retention: Annotated[str | UnsetType, levels.Since(6)] = UNSET
     """Unset while counts expire with the raw records."""
 
 
@@ -36,7 +36,7 @@ class Made(Struct, frozen=True, omit_defaults=True):
     by: Author | None
     before: Durations
     after: Durations
-    added_types: Annotated[list[str], levels.SINCE_5] = []
+    added_types: Annotated[list[str], levels.Since(5)] = []
 
 
 class Loss(Struct, frozen=True):

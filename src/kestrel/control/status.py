@@ -74,9 +74,9 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     """The IANA version of its time zones, if it has reported."""
     secrets: tuple[str, ...]
     """The fingerprints of those that it accepts, the one in force first."""
-    release: Annotated[str, levels.SINCE_5] = ""
+    release: Annotated[str, levels.Since(5)] = ""
     """The one that it runs, or last ran."""
-    level: Annotated[int, levels.SINCE_5] = 0
+    level: Annotated[int, levels.Since(5)] = 0
     """The one that it has reached. 0 if it is not reporting."""
 
 
@@ -115,11 +115,11 @@ class PartitionStatus(Struct, frozen=True, kw_only=True):
     bucket: Offload
     missing_copies: int
     epoch: int
-    logs: Annotated[int, levels.SINCE_5] = 1
+    logs: Annotated[int, levels.Since(5)] = 1
     """How many take its impressions."""
-    stripes: Annotated[tuple[StripeStatus, ...], levels.SINCE_5] = ()
+    stripes: Annotated[tuple[StripeStatus, ...], levels.Since(5)] = ()
     """Those logs, if it is spread. Its `events_per_s` and `missing_copies` include theirs."""
-    retiring: Annotated[tuple[StripeStatus, ...], levels.NEW] = ()
+    retiring: Annotated[tuple[StripeStatus, ...], levels.Since(6)] = ()
     """Earlier stripes, which it needs until their events are archived."""
 
 
@@ -143,7 +143,7 @@ class Status(Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     settings: dict[str, int]
     """`partitions`, `lateness_ms`, `ahead_ms`, `dedup_window_ms` and `retention_ms`."""
-    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    level: Annotated[int, levels.Since(5)] = levels.OLDEST
 
     def logs(self) -> dict[int, PartitionStatus | StripeStatus]:
         """The partitions and their stripes, by number."""

@@ -143,7 +143,7 @@ class Router:
         """
         logs = logs or self._unspread
         by_index = {logs.indexes[log]: size for log, size in (first_bytes or {}).items() if log in logs.indexes}
-        apart = frame_extras if self._level() >= levels.NEWEST else None
+        apart = frame_extras if self._level() >= 6 else None
         chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts, apart)
         for index, body, plain, size, count, earliest, latest, places, types, extras in packed:
             rows = extras + frame(body, plain, count, size)

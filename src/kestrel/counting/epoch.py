@@ -92,8 +92,8 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """The `layer` of the minutes before, if it took over open windows. Those have no blocks that it must retract."""
     lists: dict[str, StoredList] = {}
     """By rule, the lists that `rules` leaves empty because they are files."""
-    sums: Annotated[Sums, levels.SINCE_5] = {}
-    views: Annotated[Views, levels.SINCE_5] = {}
+    sums: Annotated[Sums, levels.Since(5)] = {}
+    views: Annotated[Views, levels.Since(5)] = {}
 
     def in_partition(self, partition: int) -> "Epoch":
         return replace(self, lists={rule: stored.in_partition(partition) for rule, stored in self.lists.items()})

@@ -55,7 +55,7 @@ class Tally(Struct, frozen=True, gc=False):
     clicks: int = 0
     invalid_impressions: int = 0
     invalid_clicks: int = 0
-    types: Annotated[dict[str, TypeTally] | UnsetType, levels.SINCE_5] = UNSET
+    types: Annotated[dict[str, TypeTally] | UnsetType, levels.Since(5)] = UNSET
     """Each added or summed type that has events."""
 
     @property

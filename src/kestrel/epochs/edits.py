@@ -39,12 +39,12 @@ class Edit(Struct, frozen=True):
     lists: dict[str, dict[str, BlockList]] = {}
     """By rule, and then by the fingerprint of the list that each replaces."""
     definition: int | None = None
-    sums: Annotated[Sums | None, levels.SINCE_5] = None
-    views: Annotated[Views | None, levels.SINCE_5] = None
-    whole: Annotated[Epoch | None, levels.SINCE_5] = None
+    sums: Annotated[Sums | None, levels.Since(5)] = None
+    views: Annotated[Views | None, levels.Since(5)] = None
+    whole: Annotated[Epoch | None, levels.Since(5)] = None
     """Rules and a definition that replace each minute's. Only its sums and views then stay its own."""
-    edit_sums: Annotated[dict[str, str | None], levels.SINCE_5] = {}
-    edit_views: Annotated[dict[str, tuple[str, ...] | None], levels.SINCE_5] = {}
+    edit_sums: Annotated[dict[str, str | None], levels.Since(5)] = {}
+    edit_views: Annotated[dict[str, tuple[str, ...] | None], levels.Since(5)] = {}
     """Each sets one by its name, or ends it with None."""
 
     def measured(self, epoch: Epoch, kept: Epoch) -> Epoch:

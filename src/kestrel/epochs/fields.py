@@ -31,7 +31,7 @@ REST_S = 10.0
 _LEADERS_ASKED = 6
 
 
-@levels.new
+@levels.since(6)
 @topic(0x93D47E1B)
 class AskFields(Struct, frozen=True):
     pass

@@ -81,7 +81,7 @@ class Order(Struct, frozen=True, gc=False):
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
     expired: bool = False
     """Only its number and `based_on` are left. It reads as cancelled."""
-    request: Annotated[str, levels.SINCE_5] = ""
+    request: Annotated[str, levels.Since(5)] = ""
     """The digest by which `repeats` knows another copy of the request that made it."""
 
     @property

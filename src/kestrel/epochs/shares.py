@@ -29,7 +29,7 @@ WORTHWHILE_BYTES = 4 * MIB
 TIMEOUT_S = 40.0
 
 
-@levels.new
+@levels.since(6)
 @topic(0x6E0B52A9)
 class CountShare(Struct, frozen=True):
     settings: Settings

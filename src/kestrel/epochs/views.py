@@ -18,7 +18,7 @@ from kestrel.times import format_minute
 from kestrel.topics import topic
 
 
-@levels.new
+@levels.since(6)
 @topic(0x3B7E51C4)
 class AskViews(Struct, frozen=True):
     partition: int
@@ -36,7 +36,7 @@ def install(node: Host) -> None:
 
 async def _get(node: Host, request: Request) -> Response:
     partition = partition_of(request.advertiser, node.view.settings.partitions)
-    levels.require(node.view.level, "listing views")
+    levels.require(node.view.level, "listing views", 6)
     found = (await node.leaders.call(partition, AskViews(partition), Views)).stretches
     return json_response({"views": [*map(_describe, found)]})
 

@@ -21,7 +21,7 @@ from kestrel.topics import topic
 _ASK_S = 5.0
 
 
-@levels.new
+@levels.since(6)
 @topic(0x4C1B93D7)
 class AskUnfinished(Struct, frozen=True):
     """Answered with their sizes, by path."""

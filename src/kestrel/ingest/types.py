@@ -22,7 +22,7 @@ TypesRead = asyncio.Future[tuple[str, ...] | None]
 """The added types, or None if there may be more."""
 
 
-@levels.new
+@levels.since(6)
 @topic(0x6B41E7D3)
 class AskTypes(Struct, frozen=True):
     """Answered by any node with `KnownTypes`."""

@@ -4,7 +4,6 @@ import math
 from enum import Enum
 from typing import TYPE_CHECKING, NamedTuple
 
-from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
 from kestrel.log.peer import Peer
@@ -258,7 +257,7 @@ class Candidate:
         unknown_ms = self._latest_clock - max(self.log.last_time, witness.time)
         skip = min(LONGEST_SKIP, max(LEAST_SKIP, unknown_ms * POSITIONS_PER_S // 1000))
         reach, earlier = max(end, self.replica.checkpoint_reach), route.loss.accepted_term if route.loss else 0
-        resumed = route.loss.accepted_resume if route.loss and self.replica.level >= levels.NEWEST else 0
+        resumed = route.loss.accepted_resume if route.loss and self.replica.level >= 6 else 0
         return Loss(route.term + 1, end, reach, used + skip, ordered, earlier, resumed)
 
     def _voters(self, whole: bool) -> tuple[Voter, ...]:
@@ -276,7 +275,7 @@ class Candidate:
 
     def _vacancy(self, node: str) -> Voter:
         route = self.replica.route
-        if self.replica.level < levels.NEWEST:
+        if self.replica.level < 6:
             return Voter(node)
         earlier = next((voter.left for voter in route.voters if voter.node == node), None)
         return Voter(node, left=earlier or (route.term, self.log.last))

@@ -48,7 +48,7 @@ class Append(_Message, frozen=True):
     """How far the leader has heard that the receiver has synced."""
     clock_warning_ms: int = 0
     """The leader's `Watch.warning_ms`."""
-    grace_s: Annotated[float, levels.NEW] = 0.0
+    grace_s: Annotated[float, levels.Since(6)] = 0.0
     """The leader is short of CPU, so its next heartbeat may be this much later than usual."""
 
     @property
@@ -99,11 +99,11 @@ class Fenced(_Message, frozen=True):
     has_remnant: bool = False
     """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
     # The last two are sent at any level. Release 0.4.0 ignores them, and so waits in more cases.
-    acknowledged: Annotated[int | None, levels.SINCE_5] = None
+    acknowledged: Annotated[int | None, levels.Since(5)] = None
     """Its machine remembers that the voter's run has ended, and acknowledged no more than this in the route's term."""
-    last_time: Annotated[int, levels.SINCE_5] = 0
+    last_time: Annotated[int, levels.Since(5)] = 0
     """Its `Replica.vouched_time`, for status."""
-    committed: Annotated[int, levels.NEW] = 0
+    committed: Annotated[int, levels.Since(6)] = 0
     """Its machine remembers that the log was committed this far. Sent at any level, since 0.5.0 ignores it."""
 
 

@@ -15,7 +15,7 @@ class Voter(Struct, frozen=True):
     """The one run of the replica whose acknowledgements count. Empty until a run is promoted."""
     floor: int = 0
     """What the replica had synced when it was promoted. A disk with less has gone back."""
-    left: Annotated[tuple[int, int] | None, levels.NEW] = None
+    left: Annotated[tuple[int, int] | None, levels.Since(6)] = None
     """Of a vacancy: the last term before it, and where that ended. Its machine can't have voted for a later commit."""
 
 
@@ -34,7 +34,7 @@ class Loss(Struct, frozen=True):
     """An operator accepted a loss. Otherwise nothing seemed to be missing, and the skip is a precaution."""
     earlier_accepted: int = 0
     """The `accepted_term` of the loss before it."""
-    earlier_resume: Annotated[int, levels.NEW] = 0
+    earlier_resume: Annotated[int, levels.Since(6)] = 0
     """The `accepted_resume` of the loss before it. 0 below level 6."""
 
     @property

@@ -16,7 +16,7 @@ class Origin(Struct, frozen=True):
     node: str = ""
     address: str = ""
     run: str = ""
-    level: Annotated[int, levels.SINCE_5] = levels.OLDEST
+    level: Annotated[int, levels.Since(5)] = levels.OLDEST
     """The highest that it knows."""
 
 

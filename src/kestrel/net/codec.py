@@ -14,7 +14,7 @@ encode = msgspec.msgpack.Encoder().encode
 
 def for_peer(message: object, level: int) -> object:
     """An earlier release refuses some fields that it doesn't know, even at their defaults."""
-    return levels.trimmed(message, level) if level < levels.NEWEST else message
+    return levels.trimmed(message, level)
 
 
 @cache

@@ -15,14 +15,14 @@ PIECE_TIMEOUT_S = 10.0
 FORGET_AFTER_S = 2 * PIECE_TIMEOUT_S
 
 
-@levels.new
+@levels.since(6)
 class Parcel(Struct, frozen=True):
     node: str
     ticket: str
     pieces: int
 
 
-@levels.new
+@levels.since(6)
 @topic(0x6B1D94E7)
 class AskPiece(Struct, frozen=True):
     ticket: str

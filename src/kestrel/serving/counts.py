@@ -52,7 +52,7 @@ class Counts(Struct, frozen=True):
     """Where `windows` goes on, if it is large."""
     tag: bytes = b""
     """Of all the windows, if a worker has worked it out."""
-    fields: Annotated[tuple[str, ...], levels.SINCE_5] = ()
+    fields: Annotated[tuple[str, ...], levels.Since(5)] = ()
     """Those of the view."""
 
     def dated_by(self, leaders: Watermark) -> Counts:

@@ -103,9 +103,9 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     """`Timeline.lost`: the positions between each pair belong to a history that this log does not continue."""
     replayed_through: int = 0
     """Every replay up to this epoch has switched here, or was cancelled."""
-    lag_ms: Annotated[int, levels.SINCE_5] = 0
+    lag_ms: Annotated[int, levels.Since(5)] = 0
     """How far a spread partition's gathering trails its log time."""
-    without_records: Annotated[int, levels.NEW] = 0
+    without_records: Annotated[int, levels.Since(6)] = 0
     """For how many minutes from `floor` on the counts have outlasted their raw records."""
 
     @property

@@ -79,7 +79,7 @@ class Confirm(Struct, frozen=True):
     partition: int
 
 
-@levels.new
+@levels.since(6)
 @topic(0x7C1E94A3)
 class Vouch(Struct, frozen=True):
     """A leader whose workers hang replies with its confirmed `Watermark`. Any other raises `Unavailable`."""

@@ -34,7 +34,7 @@ class ChooseTop(source.Read, frozen=True):
     campaign: str | None
     start: int
     count: int
-    view: Annotated[str, levels.SINCE_5] = ""
+    view: Annotated[str, levels.Since(5)] = ""
 
 
 class Chosen(Struct, frozen=True):

@@ -53,7 +53,7 @@ class Query(Struct, frozen=True):
     top: Top | None = None
     steps: tuple[str, str] | None = None
     """A step and a zone, by which `edges` is still to be cut."""
-    view: Annotated[str, levels.SINCE_5] = ""
+    view: Annotated[str, levels.Since(5)] = ""
 
 
 def check_kept(floor: int, start: int) -> None:

@@ -97,7 +97,7 @@ class Job(Struct, frozen=True):
     """Nothing outside these minutes will be read again."""
     salt: bytes = b""
     """Of the archives' keys."""
-    position: Annotated[int, levels.NEW] = 0
+    position: Annotated[int, levels.Since(6)] = 0
     """Where the log stood when it listed these archives. 0 below level 6."""
 
 
@@ -161,7 +161,7 @@ def _merge_staged(timeline: Timeline, staged: list[FileRef]) -> Job | None:
 
 def _joins_by_keeper(timeline: Timeline) -> dict[int | None, Job]:
     """Only archives that have yet to move away are joined, so their keeper has them at hand. The oldest go first."""
-    if len(timeline.files) <= MANY_FILES or timeline.level < levels.NEWEST:
+    if len(timeline.files) <= MANY_FILES or timeline.level < 6:
         return {}
     aged, overdue = (timeline.settings.dedup_start(timeline.exact_until) - each for each in JOINED_AFTER_MINUTES)
     alike = defaultdict(list)

@@ -59,7 +59,7 @@ _AMENDED_RUNS = 64
 """For each advertiser. With more, its one range in `Cutover.amended` has to do."""
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x5D1E7A30)
 class RunPart(Struct, frozen=True):
     step: Step
@@ -75,7 +75,7 @@ class PartDone(Struct, frozen=True):
     failure: Failure | None = None
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x9B42C6E1)
 class CountShares(Struct, frozen=True):
     """Counts the archives of some shares. The other files only show which of their records are duplicates."""
@@ -87,16 +87,16 @@ class CountShares(Struct, frozen=True):
     start: int
     end: int
     through: int
-    in_pieces: Annotated[bool, levels.NEW] = False
+    in_pieces: Annotated[bool, levels.Since(6)] = False
 
 
 class Counted(Struct, frozen=True):
     counts: bytes = b""
     failure: Failure | None = None
-    more: Annotated[Parcel | None, levels.NEW] = None
+    more: Annotated[Parcel | None, levels.Since(6)] = None
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x27F0B9D4)
 class SealPart(Struct, frozen=True):
     sealing: Sealing

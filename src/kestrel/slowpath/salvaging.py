@@ -35,7 +35,7 @@ PAUSE_S = 2.0, 300.0
 _TIMEOUT_S, _SLOWEST_BYTES_PER_S = 60.0, MIB // 4
 
 
-@levels.new
+@levels.since(6)
 @topic(0x5B8E27D4)
 class Carve(Struct, frozen=True):
     """The answer's files have their copies already."""

@@ -107,13 +107,13 @@ class Step(Struct, frozen=True):
     stretches: tuple[Placed, ...] = ()
     may_lack_events: bool = False
     """The stripe is broken, so its log may have lost some of the stretches' events."""
-    striped_counts: Annotated[tuple[bytes, ...], levels.NEW] = msgspec.field(default=(), name="counts_of_stripes")
+    striped_counts: Annotated[tuple[bytes, ...], levels.Since(6)] = msgspec.field(default=(), name="counts_of_stripes")
     """For the home: what stripes have archived in the windows that close."""
-    loaded: Annotated[Loaded, levels.NEW] = NOTHING
+    loaded: Annotated[Loaded, levels.Since(6)] = NOTHING
     """Inherited ids that the fast path had, which spare a new fold their archives."""
-    ends_era: Annotated[bool, levels.NEW] = False
+    ends_era: Annotated[bool, levels.Since(6)] = False
     """The next step will have stripes' parts."""
-    linear_digest: Annotated[bool, levels.NEW] = False
+    linear_digest: Annotated[bool, levels.Since(6)] = False
 
     @property
     def may_defer(self) -> bool:
@@ -272,7 +272,7 @@ class Sealing(Struct, frozen=True):
     schedule: Schedule
     """The step's."""
     share: Share | None = None
-    packs_views: Annotated[bool, levels.NEW] = False
+    packs_views: Annotated[bool, levels.Since(6)] = False
 
 
 def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:

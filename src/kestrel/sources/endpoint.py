@@ -27,13 +27,13 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x5D1C83A7)
 class ReadSource(Struct, frozen=True):
     name: str
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0xB2E9406F)
 class RecordSources(Struct, frozen=True):
     claim: bytes
@@ -68,7 +68,7 @@ class Keeper:
             for name in (claim := request.json(Claim)).sources:
                 check_name(name)
             if claim.apart_from:
-                levels.require(self._node.view.level, "--apart-from")
+                levels.require(self._node.view.level, "--apart-from", 6)
             return RecordSources(msgpack.encode(levels.trimmed(claim)))
 
         levels.require(self._node.view.level, "a named source", 5)
@@ -76,12 +76,12 @@ class Keeper:
         return json_response({"recorded": await serving.ask_leader(self._node, PARTITION, order, bool)})
 
     async def barred(self, request: Request) -> Response:
-        levels.require(self._node.view.level, request.path)
+        levels.require(self._node.view.level, request.path, 6)
         partition = int(request.choice("partition", *map(str, range(self._node.view.settings.partitions))))
         return json_response(await serving.ask_leader(self._node, partition, lookups.ReadBarred(partition), Barred))
 
     async def matches(self, request: Request) -> Response:
-        levels.require(self._node.view.level, request.path)
+        levels.require(self._node.view.level, request.path, 6)
         lookup = await asyncio.to_thread(request.json, Lookup)
         partition, *others = {partition_of(name, self._node.view.settings.partitions) for name, _ in lookup.places}
         known = await serving.ask_leader(self._node, PARTITION, ReadSource(""), Answer)

@@ -16,13 +16,13 @@ from kestrel.storage.wal import Located
 from kestrel.topics import topic
 
 
-@levels.new
+@levels.since(6)
 @topic(0x7C3E91D4)
 class ReadBarred(Struct, frozen=True):
     partition: int
 
 
-@levels.new
+@levels.since(6)
 @topic(0x2AF6B058)
 class FindMatches(Struct, frozen=True):
     """As `wire.Lookup`."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel.errors import Conflict, Invalid
-from kestrel.levels import NEWEST, trimmed
+from kestrel.levels import trimmed
 from kestrel.limits import MIB
 from kestrel.sources.wire import SPAN, TIME_BITS, Claim, Source
 from kestrel.times import format_time
@@ -28,7 +28,7 @@ def encode(source: Source) -> bytes:
 
 
 def changes_for(
-    claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int, level: int = NEWEST
+    claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int, level: int = 6
 ) -> dict[str, bytes] | None:
     """The values to store, where an empty one deletes. None if another import has changed one of the sources.
 

@@ -60,13 +60,13 @@ class Answer(Struct, frozen=True):
     oldest: int
     newest: int
     """The cluster now takes events from `oldest` to `newest`. The loader rejects others, so that they can be mended."""
-    partitions: Annotated[int, levels.NEW] = 0
+    partitions: Annotated[int, levels.Since(6)] = 0
     """0 until they answer with `Barred` and `Matches`."""
-    unrecorded: Annotated[int, levels.NEW] = 0
+    unrecorded: Annotated[int, levels.Since(6)] = 0
     """Earlier events may have been imported by a release that recorded no sources."""
-    forgotten: Annotated[int, levels.NEW] = 0
+    forgotten: Annotated[int, levels.Since(6)] = 0
     """Earlier events may belong to a source whose record was lost."""
-    cluster: Annotated[str, levels.NEW] = ""
+    cluster: Annotated[str, levels.Since(6)] = ""
     """Its id. A restored cluster has another, and may lack the source."""
 
     def after(self, ms: int) -> "Answer":
@@ -112,9 +112,9 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True):
     spans: bytes = b""
     """An array of `SPAN`. If it is empty, the span from `first` to `last` stands for every advertiser."""
     format: Literal[1] = 1
-    grew_into: Annotated[tuple[str, ...], levels.NEW] = ()
+    grew_into: Annotated[tuple[str, ...], levels.Since(6)] = ()
     """The sources that it has grown into or past, which its later rows must still avoid. The cluster sets this."""
-    sole_run: Annotated[Digest, levels.NEW] = b""
+    sole_run: Annotated[Digest, levels.Since(6)] = b""
     """And this: the import that made this version, until another claims it too and so may send its new rows."""
 
     def __post_init__(self) -> None:
@@ -130,13 +130,13 @@ class Claim(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
 
     sources: Annotated[dict[str, Source], Meta(max_length=SOURCES_IN_COMMAND)]
     imported_before: bool = False
-    apart_from: Annotated[list[str], levels.NEW] = []
+    apart_from: Annotated[list[str], levels.Since(6)] = []
     """Sources that hold other events than these, although these may have grown into their time."""
-    new_times: Annotated[dict[str, tuple[Time, Time]], levels.NEW] = {}
+    new_times: Annotated[dict[str, tuple[Time, Time]], levels.Since(6)] = {}
     """By source, the first and last time of the rows that this claim takes. Without them, those may have any."""
-    run: Annotated[Digest, levels.NEW] = b""
+    run: Annotated[Digest, levels.Since(6)] = b""
     """Random, for each import."""
-    frees: Annotated[bool, levels.NEW] = False
+    frees: Annotated[bool, levels.Since(6)] = False
     """It gives back new rows that the cluster has rejected. Only the `sole_run` knows that they were never saved."""
 
 

@@ -26,17 +26,17 @@ PLAN_EVERY_S = 2.0
 SLOWEST_BYTES_PER_S = MIB
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0xB86D5F12)
 class Compact(Struct, frozen=True):
     stripe: int
     job: Job
     held_bytes: int
-    copies_later: Annotated[bool, levels.NEW] = False
+    copies_later: Annotated[bool, levels.Since(6)] = False
     """The home will send `CopyMerged`. Otherwise the answer's files have their copies already."""
 
 
-@levels.new
+@levels.since(6)
 @topic(0x41D7C90E)
 class CopyMerged(Struct, frozen=True):
     """Answered with the files and their holders."""

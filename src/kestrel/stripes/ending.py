@@ -36,7 +36,7 @@ _BATCH_BYTES = MIB // 2
 _SAVE_WITHIN_S = 60.0
 
 
-@levels.new
+@levels.since(6)
 @topic(0x3E7A91C5)
 class AskFate(Struct, frozen=True):
     """For the home's leader."""
@@ -56,7 +56,7 @@ class Fate(Struct, frozen=True):
         return entry.last > stripe.archived or any(after < entry.last < before for after, before in stripe.lost)
 
 
-@levels.new
+@levels.since(6)
 @topic(0x82D4F60B)
 class SendAgain(Struct, frozen=True):
     """A `Submit` of one part, as a call."""

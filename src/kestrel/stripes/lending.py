@@ -22,7 +22,7 @@ ANSWER_WITHIN_S = 3.0
 _GLANCE_S = 0.02
 
 
-@levels.new
+@levels.since(6)
 @topic(0xC47A20B9)
 class AskSum(Struct, frozen=True):
     partition: int
@@ -30,7 +30,7 @@ class AskSum(Struct, frozen=True):
     at_least: int
 
 
-@levels.new
+@levels.since(6)
 class Lent(Struct, frozen=True):
     position: int
     starts: list[int]

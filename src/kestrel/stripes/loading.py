@@ -43,7 +43,7 @@ Work = Callable[[Callable[[], bool]], None]
 """For a thread. It must often ask whether to go on."""
 
 
-@levels.new
+@levels.since(6)
 @topic(0x3F8A51C7)
 class AskKeys(Struct, frozen=True):
     division: Division
@@ -52,7 +52,7 @@ class AskKeys(Struct, frozen=True):
     """All holders have declined."""
 
 
-@levels.new
+@levels.since(6)
 @topic(0x8E27B4D9)
 class AskTailKeys(Struct, frozen=True):
     division: TailDivision

@@ -19,7 +19,7 @@ STRETCH_BYTES = 64 * MIB
 """Only plugins are counted with breaks. On a busy loop each takes a whole turn, and rounds would fall behind."""
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0xE3A81C57)
 class AskStretch(Struct, frozen=True):
     round: tuple[int, int]
@@ -36,11 +36,11 @@ class AskStretch(Struct, frozen=True):
     """May be empty if the stripe's last answer was under that version."""
     released: Released | None
     """None if the stripe has logged it."""
-    most_bytes: Annotated[int, levels.NEW] = STRETCH_BYTES
+    most_bytes: Annotated[int, levels.Since(6)] = STRETCH_BYTES
     """Of the stretch's events, unless its first entry has more."""
-    hopeless: Annotated[Hopeless, levels.NEW] = ()
+    hopeless: Annotated[Hopeless, levels.Since(6)] = ()
     """What stripes have reported since the last round."""
-    senders_until: Annotated[int, levels.NEW] = 0
+    senders_until: Annotated[int, levels.Since(6)] = 0
     """While the home doubts a long gap, it wants to know the times of arriving events, up to this one."""
 
 
@@ -53,6 +53,6 @@ class Report(Struct, frozen=True):
     pending: bytes | None = b""
     """The counts under the pending epoch. None if the stripe can't screen or count under it yet."""
     failure: Failure | None = None
-    hopeless: Annotated[Hopeless, levels.NEW] = ()
-    senders_times: Annotated[tuple[int, ...], levels.NEW] = ()
+    hopeless: Annotated[Hopeless, levels.Since(6)] = ()
+    senders_times: Annotated[tuple[int, ...], levels.Since(6)] = ()
     """Of the events that have arrived since the last report, whether saved or refused."""

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 from xxhash import xxh32_intdigest
 
-from kestrel import levels
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
 from kestrel.counting.guarded import DefinitionFailed
@@ -62,9 +61,7 @@ async def recount_stripes(node: Host, partition: Partition) -> bool:
     return True
 
 
-def cut_by_hash(
-    _: FileStore, counts: Sequence[bytes], lowest: int, level: int = levels.NEWEST
-) -> list[tuple[bytes, int]]:
+def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int, level: int = 6) -> list[tuple[bytes, int]]:
     """A worker's job. Adds up a minute's counts, and cuts the rows whose names have that hash or a higher one.
 
     Each piece comes with the hash at which the next begins, or 0. So any leader can go on where another has stopped.

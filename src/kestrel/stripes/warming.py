@@ -42,7 +42,7 @@ HEAD_START_S = 1.0
 _TIMEOUT_S = 30.0
 
 
-@levels.since_5
+@levels.since(5)
 @topic(0x71C4D2AB)
 class AskHistory(Struct, frozen=True):
     stripe: int
@@ -53,9 +53,9 @@ class AskHistory(Struct, frozen=True):
     """It has the ids up to this position of the home."""
     is_warm_leader: bool = False
     unfetchable: tuple[str, ...] = ()
-    is_following: Annotated[bool, levels.NEW] = False
+    is_following: Annotated[bool, levels.Since(6)] = False
     """It has loaded the last answer, so this one may wait for news."""
-    route: Annotated[Route | None, levels.NEW] = None
+    route: Annotated[Route | None, levels.Since(6)] = None
     """A warm leader's. The home may open it now, and must then find it even without the metadata store."""
 
 
@@ -76,7 +76,7 @@ class History(Struct, frozen=True):
     files: list[FileRef]
     is_open: bool
     is_draining: bool
-    unarchived: Annotated[Unarchived | None, levels.NEW] = None
+    unarchived: Annotated[Unarchived | None, levels.Since(6)] = None
 
     @property
     def opened(self) -> int | None:

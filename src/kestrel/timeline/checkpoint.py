@@ -32,9 +32,9 @@ def encode_some(timeline: Prefix) -> bool:
 def encode(timeline: Prefix) -> bytes:
     others, table = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True)), timeline.table
     del others["files"]
+    others = {name: levels.trimmed(each, timeline.level) for name, each in others.items()}
     if timeline.level >= 6:
         return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
-    others = {name: levels.trimmed(each, timeline.level) for name, each in others.items()}
     # The files come last, so that their megabytes are copied only once.
     head = msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), _MAP_32, len(table).to_bytes(4, "big")
     return b"".join([*head, *(day.summary(map_entries) for day in table.days())])

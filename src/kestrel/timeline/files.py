@@ -43,7 +43,7 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     """The nodes that have a synced copy."""
     bucket: str = ""
     """If set, the file is the verified object `<bucket>/<name>`, and no node holds it."""
-    share: Annotated[Share | None, levels.SINCE_5] = None
+    share: Annotated[Share | None, levels.Since(5)] = None
     """Archives and runs: the share of the stripes that saved its records. None if the partition's own log did."""
 
     @property

@@ -134,22 +134,22 @@ class Prefix(Struct):
     accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
-    upgraded: Annotated[int, levels.SINCE_5] = 0
+    upgraded: Annotated[int, levels.Since(5)] = 0
     """The log time at which a history that began at an earlier level reached the newest. Otherwise 0."""
-    sources: Annotated[dict[str, bytes], levels.SINCE_5] = {}
+    sources: Annotated[dict[str, bytes], levels.Since(5)] = {}
     """By name, what is remembered of the files whose ids an import has made. Only one partition has any."""
-    sources_changed: Annotated[int, levels.SINCE_5] = 0
+    sources_changed: Annotated[int, levels.Since(5)] = 0
     """The position of their last change."""
-    spread: Annotated[Spread, levels.SINCE_5] = field(default_factory=Spread)
-    striped_counts: Annotated[tuple[bytes, bytes], levels.SINCE_5] = b"", b""
+    spread: Annotated[Spread, levels.Since(5)] = field(default_factory=Spread)
+    striped_counts: Annotated[tuple[bytes, bytes], levels.Since(5)] = b"", b""
     """Only in a checkpoint: the counts of `spread.current` and `spread.pending`."""
-    following: Annotated[Following | None, levels.SINCE_5] = None
+    following: Annotated[Following | None, levels.Since(5)] = None
     """Set if this log is a stripe."""
-    own_counts_floor: Annotated[int | None, levels.NEW] = None
+    own_counts_floor: Annotated[int | None, levels.Since(6)] = None
     """Set once counts have a retention of their own."""
-    lost_at: Annotated[int, levels.NEW] = 0
+    lost_at: Annotated[int, levels.Since(6)] = 0
     """A log time at or after the last range in `lost`."""
-    forgot_at: Annotated[int, levels.NEW] = 0
+    forgot_at: Annotated[int, levels.Since(6)] = 0
     """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
 
     @property

@@ -105,7 +105,7 @@ class Head(Struct):
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
     torn: bool = False
     """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
-    garbled: Annotated[bool, levels.NEW] = False
+    garbled: Annotated[bool, levels.Since(6)] = False
     """The first of those bytes were wrong, and not just unwritten. Earlier releases ignore it."""
 
     @classmethod

@@ -16,7 +16,8 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
     if record.level <= timeline.level:
         return False
     before, timeline.level = timeline.level, record.level
-    mark_later_losses(timeline, timeline.absent)
+    if before < 6:
+        mark_later_losses(timeline, timeline.absent)
     if before >= 5:
         return True
     settings, timeline.upgraded = timeline.settings, timeline.time
