@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from kestrel.billing import days, filing
+from kestrel.billing import days, filing, overdue
 from kestrel.billing.books import Period, View
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import DATED, encode
@@ -16,7 +16,7 @@ from kestrel.billing.tariff import Revision
 from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.billing.usage import Usage
 from kestrel.errors import Conflict, Expired
-from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, Change, CountsRetention, Settings
 from kestrel.timeline.absences import outside
 from kestrel.timeline.prefix import Books
 from kestrel.timeline.timeline import Timeline
@@ -177,6 +177,16 @@ def test_only_priced_traffic_without_an_invoice_is_warned_of(tmp_path: Path) -> 
     assert (warned(START - 5), warned(START - 4)) == ([], ["a1"])
     shop.issue(START - 5, START - 4)
     assert warned(START) == []
+
+
+@pytest.mark.parametrize(
+    ("raw_days", "counts_days", "warned_at_age"), [(100, 400, 86), (30, 400, 45), (30, 40, 26), (30, 30, 16)]
+)
+def test_counts_that_outlast_their_events_leave_time_for_a_monthly_invoice(raw_days, counts_days, warned_at_age):
+    day = DAY_MINUTES * MINUTE
+    change = Change(1, MINUTE, raw_days * day, 0, counts=CountsRetention(counts_days * day, 0))
+    timeline = Timeline(Settings(retention_ms=raw_days * day), change=change, time=1000 * day)
+    assert overdue.horizon(timeline) == (1000 - warned_at_age) * DAY_MINUTES
 
 
 def test_status_warns_and_a_cut_keeps_the_counts_on_a_real_cluster(start_cluster) -> None:

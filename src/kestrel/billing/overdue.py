@@ -21,6 +21,8 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 WARNING_DAYS = 14
+BILLING_CYCLE_MS = (31 + 2 * WARNING_DAYS) * DAY_MINUTES * MINUTE_MS
+"""A month, two weeks in which to invoice it, and the warning."""
 REST_AFTER_SEARCH = 20
 """While invoices are being issued the answer keeps changing. The worker then rests this many times as long."""
 _DUTY, _SUBJECT = "looking for uninvoiced traffic", "invoicing"
@@ -74,8 +76,14 @@ class Watch:
 
 
 def horizon(timeline: Timeline) -> int:
-    """Earlier minutes expire within `WARNING_DAYS`, or have expired."""
-    return (timeline.time - timeline.settings.retention_ms) // MINUTE_MS + WARNING_DAYS * DAY_MINUTES
+    """Earlier minutes need a warning unless they are invoiced: they expire within `WARNING_DAYS`, or have expired.
+
+    Where counts outlast the raw records, only a month's invoice that is late is worth one.
+    """
+    raw_ms = timeline.settings.retention_ms
+    counts_ms = timeline.change.counts_retention_ms if timeline.change else raw_ms
+    kept_ms = max(raw_ms, min(counts_ms, BILLING_CYCLE_MS))
+    return (timeline.time - kept_ms) // MINUTE_MS + WARNING_DAYS * DAY_MINUTES
 
 
 def _basis(timeline: Timeline) -> object:

@@ -51,6 +51,8 @@ def run(client: Client, args: argparse.Namespace) -> None:
     if after.counts_retention:
         say(f"Counts, sums and the keys of views are kept for {after.counts_retention}.")
         say(f"Raw events begin at {outcome.raw_floor}.")
+    if args.retention and parse_duration(after.retention) <= parse_duration("31d"):
+        say("Raw events expire before their month has ended, so an invoice for a whole month can't be verified.")
     if parse_duration(after.lateness) > parse_duration(before.lateness):
         say("No window reopens, so none closes until the new lateness has caught up.")
     if args.add_type:

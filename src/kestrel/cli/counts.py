@@ -92,6 +92,8 @@ def _print_counts(answer: Counts) -> None:
         total = ("total", *[""] * len(fields), *cells(msgspec.to_builtins(_total(answer["windows"]))), "", "", "")
         counts = (f">{name.replace('_', ' ')}" for name in table.count_columns)
         print_table(("start", *fields, *counts, "kind", ">version", ">epoch"), [*rows, total])
+    elif answer.get("known") is False:
+        say(f"No advertiser named {answer['advertiser']!r} has rates or counts. Give one name, exactly as it was sent.")
     else:
         windows = answer["windows"]
         say(f"No events for {answer['advertiser']} from {windows[0]['start']} to {windows[-1]['end']}.")

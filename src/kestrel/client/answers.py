@@ -49,6 +49,7 @@ class Window(TypedDict):
 
 class Counts(TypedDict):
     advertiser: str
+    known: NotRequired[bool]
     as_of: str
     age_ms: int | None
     stale: bool

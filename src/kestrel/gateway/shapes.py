@@ -127,6 +127,7 @@ SCHEMAS: dict[str, Schema] = {
     ),
     "Counts": record(
         optional={
+            "known": said(FLAG, "False if the advertiser has neither rates nor counts. Otherwise it is absent."),
             "fields": said(array(TEXT), "With `view`: the fields of its keys."),
             "ranked": said(COUNT, "With `top`: how many campaigns have events in the range and match `search`."),
             "replayed_through": said(

@@ -44,6 +44,8 @@ class View:
     """How its answers begin."""
     has_rows: bool = False
     """Whether its windows have `rows` in place of `campaigns`."""
+    fields: tuple[str, ...] = ()
+    """The fields of those rows' keys."""
     counts: dict[int, bytes] = field(default_factory=dict)
     amendments: dict[int, Exact] = field(default_factory=dict)
     loading: list[set[int]] = field(default_factory=list)
@@ -107,6 +109,8 @@ class Cache:
         self._views: dict[Subject, View] = {}
         self._selections: dict[str, list[View]] = {}
         self._advertisers: list[str] | None = None
+        self.doubted: dict[str, bool] = {}
+        """The advertisers that each fetch asks about, and whether a replica has said that it doesn't know them."""
         self._closed_openings: dict[object, bytes] = {}
         """By minute, or by minute and amendment."""
 
@@ -121,13 +125,26 @@ class Cache:
 
     def view(self, subject: Subject) -> View:
         if (view := self._views.get(subject)) is None:
-            view = self._views[subject] = View(subject, answer_opening(selection_of(subject).advertiser))
+            view = self._views[subject] = View(subject, b"")
+            self.doubted.setdefault(selection_of(subject).advertiser, False)
+            self.write_opening(view)
             if not isinstance(subject, str):
                 view.has_rows = bool(subject.view)
                 self._selections.setdefault(subject.advertiser, []).append(view)
             self.added_bytes += _VIEW_BYTES
             self._advertisers = None
         return view
+
+    def write_opening(self, view: View) -> None:
+        advertiser = selection_of(view.subject).advertiser
+        view.opening = answer_opening(advertiser, view.fields, not self.doubted.get(advertiser))
+
+    def note_unknown(self, asked: Iterable[str], unknown: Collection[str]) -> None:
+        """Takes a replica's reply about the advertisers that a fetch doubted."""
+        changed = [name for name in asked if self.doubted.pop(name, False) != (name in unknown)]
+        self.doubted |= dict.fromkeys(unknown, True)
+        for view in self._views_of(changed):
+            self.write_opening(view)
 
     def advertisers(self, most: int = END_OF_TIME) -> list[str] | None:
         """Those of whom it has a view. None if it has over `most` views."""
@@ -230,6 +247,7 @@ class Cache:
                     view.polled.clear()
                     size += -view.size + self._trim(view)
         self.added_bytes = 0
+        self.doubted = {name: is_unknown for name, is_unknown in self.doubted.items() if self._views_of([name])}
         self.held_until = 1 + max((max(view.counts) for view in views if view.counts), default=0)
         return size
 

@@ -56,9 +56,12 @@ class Channel(ABC):
             self._start_over(cache.mark.position)
             self._cache = cache = None
         if cache is not None and fetch.since == cache.mark.position:
-            self._serve(fetch, update, cache, cache.apply(update, sent))
+            effects = cache.apply(update, sent)
+            cache.note_unknown(fetch.doubted, {*update.unknown})
+            self._serve(fetch, update, cache, effects)
         elif cache is None and update.outline is not None:
             self._cache = cache = Cache(update, sent)
+            cache.note_unknown(fetch.doubted, {*update.unknown})
             self._serve(fetch, update, cache, Effects())
         if cache is not None and cache.added_bytes > _EVICT_AFTER_BYTES:
             self._evict(cache, time.monotonic())

@@ -54,6 +54,8 @@ class Counts(Struct, frozen=True):
     """Of all the windows, if a worker has worked it out."""
     fields: Annotated[tuple[str, ...], levels.Since(5)] = ()
     """Those of the view."""
+    is_unknown: Annotated[bool, levels.Since(7)] = False
+    """The advertiser has neither rates nor counts."""
 
     def dated_by(self, leaders: Watermark) -> Counts:
         """For a follower's counts. They are at least as new as the leader's were, so that age bounds theirs."""
@@ -162,10 +164,11 @@ class _Answer:
                 "Kestrel-Cursor": str(mark.position),
                 "Kestrel-As-Of": format_time(mark.as_of),
                 "Kestrel-Stale": str(self._stale).lower(),
-            }
+            } | ({"Kestrel-Known": "false"} if counts.is_unknown else {})
         else:
             kind, ranked = JSON, b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
-            first = render.answer_opening(request.advertiser, counts.fields) + ranked + mark.fields(age_ms)
+            opening = render.answer_opening(request.advertiser, counts.fields, not counts.is_unknown)
+            first = opening + ranked + mark.fields(age_ms)
             if self._tag and takes_gzip(request.headers.get("accept-encoding", "")):
                 headers["Content-Encoding"], self._packer, first = "gzip", Packer(first), b""
             first += counts.windows

@@ -37,7 +37,7 @@ from kestrel.serving.small import Layout, Sums, snapshot, write_small
 from kestrel.serving.stream import first_minute
 from kestrel.serving.tops import ChooseTop, Chosen
 from kestrel.serving.views import check_view
-from kestrel.serving.windows import Query, Top, check_readable, provisional_minutes
+from kestrel.serving.windows import Query, Top, check_readable, is_known, provisional_minutes
 from kestrel.settings import END_OF_TIME
 from kestrel.workers.fair import PROMPT
 
@@ -84,8 +84,14 @@ class DirectReads:
         """By advertiser, when each read came that waits for a spread partition's round."""
 
     async def read(self, read: ReadCounts) -> Counts:
-        began, query = time.monotonic(), read.query
+        began = time.monotonic()
         partition = await self._partition_for(read, began)
+        counts = await self._read(partition, read, began)
+        is_unknown = not is_known(partition.timeline, partition.fold, read.query.advertiser)
+        return replace(counts, is_unknown=True) if is_unknown else counts
+
+    async def _read(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
+        query = read.query
         if time.monotonic() > began + REFUSE_AFTER_S:  # After so late a refusal, the gateway would only ask again.
             read = replace(read, haste=read.haste._replace(overdue_s=max(read.haste.overdue_s, REFUSE_AFTER_S)))
         _check_view(partition, query)

@@ -82,6 +82,8 @@ class Fetch(Read, frozen=True, omit_defaults=True):
     gaps: list[Gap] = field(default_factory=list)
     large: list[Gap] = field(default_factory=list)
     """These may have large windows."""
+    doubted: Annotated[tuple[str, ...], levels.Since(7)] = ()
+    """Advertisers that the sender has not seen to exist. See `Update.unknown`."""
 
 
 @topic(0x7DAF78FD)
@@ -114,6 +116,8 @@ class Update(Struct, frozen=True, array_like=True):
     """Further windows were left out for lack of room."""
     by_replica: bool = False
     """It stands in for a leader, and can't say that it is current."""
+    unknown: Annotated[tuple[str, ...], levels.Since(7)] = ()
+    """Those of `Fetch.doubted` that have neither rates nor counts."""
 
 
 @topic(0x982396E8)

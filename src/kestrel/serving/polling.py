@@ -76,7 +76,8 @@ class PollChannel(Channel):
         if not (confirm or self._confirmed or self._behind):
             return None
         if (cache := self._cache) is None:
-            return Fetch(0, 0, True, partition=self.partition)
+            doubted = {poll.advertiser for poll in self._confirmed + self._checking}
+            return Fetch(0, 0, True, doubted=tuple(sorted(doubted)), partition=self.partition)
         exact_until, groups, gaps = cache.mark.exact_until, dict[range, dict[Subject, None]](), []
         for poll in self._confirmed + self._checking:
             view, minutes = cache.view(subject := poll.question.subject), poll.question.minutes
@@ -100,6 +101,7 @@ class PollChannel(Channel):
             max([cache.held_until, *(minutes.stop for minutes in groups)]),
             [Interest(minutes.start, minutes.stop, [*subjects]) for minutes, subjects in groups.items()],
             gaps,
+            doubted=tuple(cache.doubted),
             partition=self.partition,
         )
 

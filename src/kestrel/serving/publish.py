@@ -44,7 +44,7 @@ from kestrel.serving.messages import (
 )
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Watermark
 from kestrel.serving.views import copy_live_rows, live_rows
-from kestrel.serving.windows import Query, Top, outline, visible_blocks
+from kestrel.serving.windows import Query, Top, is_known, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import joined
 from kestrel.timeline.timeline import Timeline
@@ -210,6 +210,8 @@ def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Dra
     left_out = list(reply.large), reply.costs, reply.refused, reply.full
     changed = changed if since else None
     update = Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
+    if fetch.doubted:
+        update = replace(update, unknown=tuple(name for name in fetch.doubted if not is_known(timeline, fold, name)))
     return Draft(update, reply.views)
 
 

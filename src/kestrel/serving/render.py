@@ -180,11 +180,12 @@ def good_for_s(age_ms: int | None) -> float:
     return math.inf if is_stale(age_ms) else limits.TRANSIT_S
 
 
-def answer_opening(advertiser: str, fields: tuple[str, ...] = ()) -> bytes:
+def answer_opening(advertiser: str, fields: tuple[str, ...] = (), is_known: bool = True) -> bytes:
     """`fields` are those of a view."""
     return (
         b'{"advertiser":'
         + msgspec.json.encode(advertiser)
+        + (b"" if is_known else b',"known":false')
         + (b',"fields":' + msgspec.json.encode(fields) if fields else b"")
     )
 

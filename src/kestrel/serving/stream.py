@@ -17,7 +17,7 @@ from kestrel.http.messages import Feed, Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
 from kestrel.serving.messages import LARGE_BYTES, Subject, selection_of
-from kestrel.serving.render import EMPTY, MESSAGE_END, NO_ROWS, TYPES, Moment, answer_opening
+from kestrel.serving.render import EMPTY, MESSAGE_END, NO_ROWS, TYPES, Moment
 from kestrel.serving.views import check_view
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -107,7 +107,8 @@ class Stream(Feed):
         self.subject, self.view = subject, cache.view(subject)
         self.view.streams[self] = None
         if self._fields:
-            self.view.opening = answer_opening(selection_of(subject).advertiser, self._fields)
+            self.view.fields = self._fields
+            cache.write_opening(self.view)
         if self._shown:
             self._shown.clear()
         self.lack(range(cache.outline.settings.first_unreached(cache.mark.time)), cache.moment)

@@ -13,6 +13,8 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
 from kestrel.serving import source
@@ -125,7 +127,7 @@ class StreamChannel(Channel):
         if not self._streams:
             self._cache = None  # So that a replica that is behind it can stand in.
         if (cache := self._cache) is None:
-            return Fetch(0, 0, True, partition=self.partition)
+            return Fetch(0, 0, True, doubted=tuple(self.streams_of), partition=self.partition)
         if self._followed is None:
             views = {stream.view: None for stream in self._streams}
             small = Interest(0, END_OF_TIME, [view.subject for view in views if not view.large])
@@ -147,7 +149,7 @@ class StreamChannel(Channel):
             if view.due <= now and (unknown or (view.large and not all(each.congested for each in view.streams))):
                 start = min((stream.start for stream in view.streams), default=min(wanted[view], default=0))
                 (fetch.large if view.large else fetch.gaps).append(Gap(view.subject, unknown, start))
-        return fetch
+        return replace(fetch, doubted=tuple(cache.doubted)) if cache.doubted else fetch
 
     def end_all(self, error: KestrelError) -> None:
         for stream in [*self._joining, *self._streams]:

@@ -38,12 +38,17 @@ class Table(Struct, frozen=True):
 
     @property
     def columns(self) -> dict[str, type]:
-        """Times and sums are text in a row. A field that is named like another column gets `key_` before its name."""
+        """Times and sums are text in a row. A field that is named like another column gets `key_` before its name.
+
+        SQL reads names in any case, so `Version` is named like `version`.
+        """
         rest = _LABELS | self.count_columns | (_VIEW_FLAGS if self.fields else {})
         columns: dict[str, type] = {"advertiser": str}
+        taken = {*columns, *rest, *_ADDED_BY_WRITERS}
         for name in self.fields or ("campaign",):
-            while name in columns or name in rest or name in _ADDED_BY_WRITERS:
+            while name.lower() in taken:
                 name = f"key_{name}"
+            taken.add(name.lower())
             columns[name] = str
         return columns | rest
 

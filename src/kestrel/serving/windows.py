@@ -16,6 +16,7 @@ from kestrel.errors import Expired, NotLeader
 from kestrel.serving.render import NOTHING, Label
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.files import FileRef, visible
+from kestrel.timeline.revisions import ADVERTISERS
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -90,6 +91,15 @@ def counting(fold: Fold | None) -> Fold:
     if fold is None:
         raise NotLeader("this replica is still rebuilding its provisional counts")
     return fold
+
+
+def is_known(timeline: Timeline, fold: Fold | None, advertiser: str) -> bool:
+    """False only if it is certain that the advertiser has no rates, and no counts that are still kept."""
+    if advertiser in timeline.advertisers or advertiser in timeline.books:
+        return True
+    if fold is None or timeline.unnamed or len(timeline.advertisers) >= ADVERTISERS:
+        return True
+    return fold.size(advertiser, timeline.exact_until, END_OF_TIME) > 0
 
 
 def outline(timeline: Timeline, start: int, end: int) -> Timeline:
