@@ -90,3 +90,21 @@ def test_local_times_agree_with_the_standard_library(zone):
             assert time == round(moment.timestamp() * 1000)
         else:
             assert "twice or never" in time
+
+
+@pytest.mark.parametrize("clock", ["14:00-15:00", "09:00-10:00", "9:00 -09:30", "23:00-00:00", "14:00:00-15:00"])
+@pytest.mark.parametrize("others", [[], ["2027/1/4 12:00"]])
+def test_a_range_of_hours_is_not_read_as_an_offset(clock, others):
+    assert "time '2027" in parse([f"2027-01-04 {clock}", *others], zone="UTC")[0]
+
+
+def test_an_offset_is_read_if_it_can_be_no_range_or_the_format_names_it():
+    assert parse(["2027-01-04T07:00-05:00", "2027-01-04T04:00:00-08:00", "2027-01-05T02:00+14:00"]) == [NOON] * 3
+    assert parse(["2027-01-04 04:00-08:00"], "%F %H:%M%z") == [NOON]
+
+
+def test_a_month_is_known_by_its_whole_english_name_or_abbreviation():
+    times = parse(
+        [f"4 {name} 2027 12:00" for name in ("JANUARY", "Jan.", "Sept", "marras", "maj", "decus")], zone="UTC"
+    )
+    assert times[:2] == [NOON] * 2 and [type(each) for each in times[2:]] == [int, str, str, str]

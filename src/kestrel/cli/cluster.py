@@ -153,7 +153,7 @@ def _targets(client: Client, args: argparse.Namespace) -> None:
     status = _whole_status(client)
     urls = [urlsplit(node.url) for node in status.nodes if node.state != "stopped"]
     groups = [{"targets": [url.netloc], "labels": {"__scheme__": url.scheme}} for url in sorted(urls)]
-    with whole_file(args.output) as file:
+    with whole_file(args.output, 0o666) as file:  # Prometheus reads it as another user.
         file.write(msgspec.json.format(msgspec.json.encode(groups)) + b"\n")
 
 

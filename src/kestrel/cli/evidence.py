@@ -1,7 +1,6 @@
 """`kestrel invoice evidence`: writes the records behind an invoice, and checks that they add up to it."""
 
 import argparse
-import os
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -43,7 +42,6 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     lines = (line for each in invoice["lines"] + invoice["adjustments"] for line in (each, *each.get("lines", ())))
     schema, left_out = TYPED_SCHEMA if any("types" in line or "prices" in line for line in lines) else SCHEMA, []
     with (
-        _private(),
         whole_file(args.output) as file,
         WRITERS[kind](file, schema) as write,
         Progress("writing") as progress,
@@ -73,16 +71,6 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     apart = f", apart from its adjustments to {', '.join(left_out)}, whose records are gone" if left_out else ""
     note(f"They add up to invoice {invoice['id']}{apart}.")
     return 0
-
-
-@contextmanager
-def _private() -> Iterator[None]:
-    """The records hold users and their addresses, so only the owner may read a file from the moment it is created."""
-    before = os.umask(0o077)
-    try:
-        yield
-    finally:
-        os.umask(before)
 
 
 def periods_of(invoice: Json) -> list[Json]:

@@ -54,8 +54,11 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
 
 
 @contextmanager
-def whole_file(name: str | None) -> Iterator[BinaryIO]:
-    """It appears only once it is complete, so the writer may begin again. Without a name it is standard output."""
+def whole_file(name: str | None, mode: int = 0o600) -> Iterator[BinaryIO]:
+    """It appears only once it is complete, so the writer may begin again. Without a name it is standard output.
+
+    By default only its owner may read it, since it may hold users' addresses or an advertiser's figures.
+    """
     if name is None:
         yield from _held_back(sys.stdout.buffer)
         return
@@ -72,7 +75,7 @@ def whole_file(name: str | None) -> Iterator[BinaryIO]:
         raise Invalid(f"the folder {path.parent} does not exist")
     draft = path.with_name(f".{path.name}.{os.getpid()}")
     try:
-        with draft.open("wb") as file:
+        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file
             file.flush()
             os.fsync(file.fileno())

@@ -30,7 +30,7 @@ class Rejects:
     """Writes NDJSON with `file`, `line`, `reason` and `content`. The file appears with the first rejected row.
 
     It is only ever added to, since a name may stand for other rows each time, as a rotated log's does. If it is deleted
-    or moved away, the next rejected row begins another.
+    or moved away, the next rejected row begins another. Rows hold users' addresses, so only the owner may read it.
     """
 
     def __init__(self, path: Path, rereadable: Collection[str] = ()) -> None:
@@ -75,7 +75,11 @@ class Rejects:
         if self._rereadable and self.path.is_file():
             with self.path.open("rb") as lines:
                 self._earlier.update(map(_digest, lines))
-        return self.path.open("ab")
+        file = open(self.path, "ab", opener=lambda name, flags: os.open(name, flags, 0o600))  # noqa: SIM115
+        status = os.fstat(file.fileno())
+        if stat.S_ISREG(status.st_mode) and status.st_mode & stat.S_IROTH and status.st_uid == os.geteuid():
+            os.fchmod(file.fileno(), 0o600)
+        return file
 
     def sync(self) -> None:
         """From any thread. A pipe or a terminal can't be synced."""

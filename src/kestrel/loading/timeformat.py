@@ -14,7 +14,10 @@ from kestrel.serving.calendar import zone_named
 
 NANOSECONDS_IN = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 QUARTER_HOUR_MS = 900_000
-_MONTHS = pa.array(["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"])
+_ENGLISH = "january february march april may june july august september october november december"
+_MONTHS = {name[:end]: number for number, name in enumerate(_ENGLISH.split(), 1) for end in (3, 9)} | {"sept": 9}
+_OFFSETS = range(-12 * 60, 14 * 60 + 1)
+"""In minutes. No place has any other."""
 
 _ZONE = r"(?P<z>[Zz]|UTC|GMT|(?:UTC|GMT)?[-+]\d\d(?::?[0-5]\d)?)"
 _NAMED_MONTH = r"(?P<b>[A-Za-z]{3,9})\.?"
@@ -33,6 +36,9 @@ _DIRECTIVES = {
 _CLOCK = (
     r"(?:[Tt ,:]+(?P<H>\d\d?):(?P<M>\d\d)(?::(?P<S>\d\d)(?:[.,](?P<f>\d+))?)?\s*(?P<p>[AaPp][Mm])?\s*" + _ZONE + "?)?"
 )
+_RANGE = r"[Tt ,](?P<start>\d\d?)(?::\d\d)? ?-(?P<end>\d\d)(?::?\d\d)?$"
+"""As in 09:00-10:00, which is an hour's start and end, or a time and its offset."""
+_NO_PLACES_OFFSET = r"(?:-1[3-9]|\+1[5-9]|[-+]2\d)(?::?\d\d)?$"
 _WEEKDAY = r"(?:[A-Za-z]+,? )?"
 _UNAMBIGUOUS = (
     r"^(?P<Y>\d{4})[-/.](?P<m>\d\d?)[-/.](?P<d>\d\d?)" + _CLOCK + "$",
@@ -67,6 +73,8 @@ class TimeFormat:
     def read(self, column: pa.Array, faults: Faults) -> Integers:
         """`column` holds text or timestamps. The result is meaningless for rows with a fault."""
         times, is_local, is_read = self._parse(column)
+        if self._pattern is None and pa.types.is_string(column.type):
+            _refuse_ranges(column, is_read & ~is_local, faults)
         faults.add(~is_read, lambda row: self._why_unread(str(column[row])))
         is_local &= is_read
         if is_local.any():
@@ -162,6 +170,20 @@ def _all_iso(text: pa.Array) -> pa.Array | None:
     return None
 
 
+def _refuse_ranges(text: pa.Array, is_absolute: Mask, faults: Faults) -> None:
+    """Also an offset that no place has, which Arrow would take."""
+    is_signed = is_absolute & ~mask_of(pc.or_(pc.ends_with(text, "Z"), pc.ascii_is_decimal(text)))
+    if not is_signed.any():
+        return
+    endings = pc.utf8_slice_codeunits(text, -13).fill_null("").dictionary_encode()
+    found = pc.extract_regex(endings.dictionary, _RANGE)
+    start, end = (_numbers(pc.struct_field(found, name)) for name in ("start", "end"))
+    is_range = mask_of(found.is_valid()) & ((start <= end) | ((start == 23) & (end == 0)))
+    is_odd = is_range | mask_of(pc.match_substring_regex(endings.dictionary, _NO_PLACES_OFFSET))
+    advice = "may end in a second time, not an offset; write only the start, or pass a --time-format with %z"
+    faults.add(is_signed & is_odd[endings.indices.to_numpy()], lambda row: f"time {shown(text[row])} {advice}")
+
+
 def _in_milliseconds(values: Integers, unit: str) -> Integers:
     return values * 1000 if unit == "s" else values // (10**6 // NANOSECONDS_IN[unit])
 
@@ -207,8 +229,8 @@ def _calendar_times(text: pa.Array, regex: str) -> tuple[Integers, Mask, Mask]:
     if "y" in groups:
         year = 2000 + _numbers(part("y"))
     if "b" in groups:
-        names = pc.ascii_lower(pc.utf8_slice_codeunits(part("b"), 0, 3))
-        month = pc.index_in(names, _MONTHS).fill_null(-1).to_numpy().astype(np.int64) + 1
+        places = pc.index_in(pc.ascii_lower(part("b")), pa.array([*_MONTHS])).fill_null(-1)
+        month = np.array([*_MONTHS.values(), 0])[places.to_numpy()]
     half = pc.ascii_lower(part("p"))
     has_half = mask_of(pc.not_equal(half, ""))
     is_real = mask_of(found.is_valid()) & (~has_half | ((hour >= 1) & (hour <= 12)))
@@ -222,7 +244,7 @@ def _calendar_times(text: pa.Array, regex: str) -> tuple[Integers, Mask, Mask]:
     minutes = ((first + day - 1) * 24 + hour) * 60 + minute - offset
     # A leap second stays in its own minute.
     times = (minutes * 60 + np.minimum(second, 59)) * 1000 + _thousandths(part("f"))
-    return times, mask_of(pc.equal(part("z"), "")), is_real & (abs(offset) < 24 * 60)
+    return times, mask_of(pc.equal(part("z"), "")), is_real & (offset >= _OFFSETS.start) & (offset < _OFFSETS.stop)
 
 
 def _offset_minutes(zone: str) -> int:
