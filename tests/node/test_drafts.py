@@ -84,3 +84,15 @@ async def test_a_draft_that_was_away_early_in_a_long_round_is_asked_for_again(st
     with (folder := Folder(tmp_path / "backup")).writing():
         async with AsyncClient(cluster.gateways, cluster.admin_token, timeout=5) as client:
             assert not (await Slow(client, folder).take()).lacking and failed
+
+
+def test_a_draft_has_its_copies_before_its_raw_records_expire(staged):
+    cluster, holder, draft = staged
+    cut = {"retention": "2d", "counts_retention": "400d", "cut": True, "accept_loss": True}
+    wait_until(lambda: cluster.post("/v1/settings", cut, timeout=60).json().get("held_back") == [], "the cut")
+    assert sum(draft in blocks(cluster, node) for node in range(3)) >= 2
+    cluster.kill(holder)
+    cluster.wipe(holder)
+    wait_until(lambda: cluster.post("/v1/epochs/2/activate").status == 200, "the activation")
+    reach(cluster, 2, "active")
+    assert wait_until(lambda: first_minute(cluster)) == (2, 1, 1)

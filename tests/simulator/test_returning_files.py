@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from kestrel.counting.epoch import Epoch
 from kestrel.files.drafts import staged_blocks
-from kestrel.timeline.records import Rewrite
+from kestrel.slowpath.lost_files import accept_loss, describe_absences
+from kestrel.timeline.records import Book, Rewrite, Switch
+from tests.simulator import settings
 from tests.simulator.run import simulate
 from tests.simulator.test_activation import BLOCK
 from tests.simulator.test_hard_times import leading, order, soon
@@ -58,5 +60,39 @@ def test_a_lost_block_of_a_staged_replay_is_counted_again():
         order(world, Epoch(2, BLOCK), activated=True)
         await soon(lambda: timeline.epoch_of(scene.minute).number == 2 and not timeline.absent, 120)
         assert (await scene.window())[::2] == ("exact", 1)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("ending", ["a copy returns", "it is given up"])
+def test_a_replay_waits_for_a_staged_block_whose_raw_records_have_expired(ending):
+    async def story(world):
+        scene, retention_ms = Scene(world), 300_000
+        await scene.sender.send([scene.event("a", world.start_ms)])
+        await scene.until(scene.closes_at + 5000)
+        order(world, Epoch(2, BLOCK))
+        timeline = (partition := leading(world, scene.number)).timeline
+        await partition.propose(Book("acme", 0, "rates", b"x"))
+        await soon(lambda: timeline.replay and timeline.replay.rounds)
+        (block,) = staged_blocks(timeline)
+        await partition.propose(Rewrite((block.name,), await partition.node.files.spread([block], world.names)))
+        await asyncio.sleep(420)
+        settings.order(world, world.settings.lateness_ms, retention_ms, (world.true_ms() - retention_ms) // 60_000)
+        await soon(lambda: timeline.floor > scene.minute, 120)
+
+        put_back = lose(world, block)
+        await soon(lambda: block.name in timeline.absent)
+        await asyncio.sleep(30)
+        assert not timeline.replay.forgone_until and "accept-loss" in describe_absences(timeline)[0]
+        if ending == "it is given up":
+            await accept_loss(partition.node.files.fetch, partition, block.name)
+            await soon(lambda: not timeline.absent and block.name not in timeline.files)
+            assert timeline.replay.forgone_until > scene.minute
+            return
+        put_back()
+        partition.observers.append((records := []).append)
+        order(world, Epoch(2, BLOCK), activated=True)
+        await soon(lambda: not timeline.replay and not timeline.absent, 120)
+        assert [each.restated.counts for each in records if isinstance(each, Switch)] == [{"acme": (1, 0, 0, 0)}]
 
     simulate(SEED, story)

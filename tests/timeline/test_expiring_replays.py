@@ -1,6 +1,7 @@
 """A staged replay keeps its counts of minutes that expire, so that invoices get the credit that its preview gave."""
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.billing.filing import plan_filing
 from kestrel.counting.epoch import Epoch
@@ -97,3 +98,11 @@ def test_without_invoices_or_in_an_earlier_log_the_minutes_expire():
     assert script.timeline.replay.start == START + 10
     assert (script := outlasting()).write(records.Expire(START + 10, overtakes=True))
     assert script.timeline.replay.start == START + 10
+
+
+def test_raw_records_do_not_expire_under_a_staged_block_with_one_copy():
+    timeline = (script := outlasting()).timeline
+    timeline.files["0/staged"] = replace(timeline.files["0/staged"], holders=("n0",))
+    assert not script.write(records.Expire(START + 10, overtakes=True, spares=True))
+    timeline.files["0/staged"] = replace(timeline.files["0/staged"], holders=("n0", "n1"))
+    expire(script)

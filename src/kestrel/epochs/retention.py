@@ -43,7 +43,16 @@ def first_awaited(view: ClusterView, partition: Partition) -> int:
     """The first minute that must not expire for now."""
     timeline = partition.timeline
     owed = first_owed(view, partition, timeline.expirable())[0] if timeline.counts_outlast else END_OF_TIME
-    return min(awaited_by_cut(view, partition)[0], max(owed, timeline.expirable() - longest_hold(timeline.settings)))
+    held = max(owed, timeline.expirable() - longest_hold(timeline.settings))
+    return min(awaited_by_cut(view, partition)[0], held, _first_uncopied(view, timeline))
+
+
+def _first_uncopied(view: ClusterView, timeline: Timeline) -> int:
+    """Staged counts that only one machine has could not be made again once their raw records had expired."""
+    if not (timeline.replay and timeline.counts_outlast):
+        return END_OF_TIME
+    first = min((block.start for block in on_one_machine(timeline, view.machine_of)), default=END_OF_TIME)
+    return max(first, timeline.replay.start)
 
 
 def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
@@ -60,7 +69,7 @@ def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
     if replay:
         order = orders.known(view, replay.epoch.number)
         if order is None or order.activated:
-            is_safe = timeline.has_staged(replay, cut) and not on_one_machine(timeline, view.machine_of)
+            is_safe = timeline.has_staged(replay, cut)
         else:  # One that can be previewed may be activated at any moment.
             is_safe = not replay.rounds or timeline.has_staged(replay, cut)
         if not is_safe:

@@ -37,7 +37,7 @@ from kestrel.files.uploads import Uploads
 from kestrel.log.route import Voter
 from kestrel.storage.copies import DAMAGED
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
-from kestrel.timeline.records import Enforce, Record
+from kestrel.timeline.records import Configure, Enforce, Record
 from kestrel.timeline.table import Day
 from kestrel.times import until_tick
 
@@ -136,7 +136,7 @@ class FileReplicator:
 
     def follow(self, record: Record) -> None:
         self._catalog.follow(record, self._partition.timeline.table)
-        if isinstance(record, Enforce):
+        if isinstance(record, Enforce | Configure):
             self._catalog.changed |= {ref.name: None for ref in staged_blocks(self._partition.timeline)}
 
     def stranded(self) -> list[str]:

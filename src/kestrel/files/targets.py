@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from kestrel.files import placement
 from kestrel.files.catalog import Catalog
-from kestrel.files.drafts import is_draft
+from kestrel.files.drafts import is_draft, needs_copies
 from kestrel.files.host import Host
 from kestrel.files.slices import summaries
 from kestrel.log.route import COPIES, Route
@@ -64,8 +64,7 @@ class Targets:
 
     def stays_draft(self, ref: FileRef) -> bool:
         timeline = self._partition.timeline
-        has_end = timeline.replay is None or timeline.replay.governs is not None
-        return not has_end and is_draft(timeline, ref) and ref.holders[0] not in self._draining
+        return is_draft(timeline, ref) and not needs_copies(timeline, ref) and ref.holders[0] not in self._draining
 
     def keepers(self, ref: FileRef) -> tuple[str, ...]:
         """The replicas of the log that works on the file."""

@@ -63,7 +63,8 @@ def install(
             raise NotFound(f"{name[:200]!r} is no stored file; give its name as `kestrel status` does: PARTITION/FILE")
         absence = await leaders.call(int(match[1]), GiveUp(int(match[1]), name), Absence, TIMEOUT_S)
         minutes: dict[str, Any] = {"from": format_minute(absence.start), "to": format_minute(absence.end)}
-        return json_response({"file": name, **minutes, "counts_kept": absence.settled or absence.start == absence.end})
+        kept = absence.settled or absence.start == absence.end or not absence.accepted  # The last is a staged block.
+        return json_response({"file": name, **minutes, "counts_kept": kept})
 
     network.handle(GiveUp, give_up)
     network.handle(AskAbsent, first_absent)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from kestrel.archive import index
 from kestrel.errors import Conflict, KestrelError, NotFound, Unavailable
-from kestrel.files.drafts import is_draft, staged_blocks
+from kestrel.files.drafts import can_stage_again, is_draft, staged_blocks
 from kestrel.files.transfer import Withheld
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
@@ -100,9 +100,14 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
         )
     if (end := Absence.of(file, timeline.settings).end) > timeline.exact_until:
         raise Conflict(f"{name} can be given up once the windows before {format_minute(end)} have closed")
-    if file.kind == "block" and timeline.replay and timeline.replay.epoch.number == file.epoch:
+    if can_stage_again(timeline, file):
         raise Conflict(f"{name} is being counted again for epoch {file.epoch}, and is dropped if that is cancelled")
     await partition.propose(Missing((name,)))
+    if name in (block.name for block in staged_blocks(timeline)):
+        # The served counts stay, and the replay gives up its expired minutes.
+        if not await partition.propose(Forgo(file.epoch)):
+            raise Unavailable(f"{name} changed meanwhile; try again")
+        return Absence.of(file, timeline.settings)
     removed = (name, index.index_name(name)) if file.kind == "archive" else (name,)
     if not await partition.propose(AcceptLoss(removed, ())):
         raise Unavailable(f"{name} changed meanwhile; try again")
@@ -167,21 +172,12 @@ class Backfiller:
         timeline, start = self._partition.timeline, max(draft.start, self._partition.timeline.floor)
         if not (timeline.replay and draft.name in timeline.files and is_draft(timeline, draft)):
             return False
-        if await self._forgo([draft]):
-            return True
         blocks = ()
         if start < draft.end:
             archives = [file for file in timeline.archives_around(start, draft.end) if file.first <= draft.last]
             job = self._partition.number, timeline.settings, archives, timeline.replay.epoch
             blocks, _, _ = await self._run(count_range, *job, draft.first - 1, draft.last, start, draft.end)
         return await self._partition.propose(Rewrite((draft.name,), await self._spread(blocks)))
-
-    async def _forgo(self, lost: Sequence[FileRef]) -> bool:
-        """Staged counts of expired minutes can't be made again, and without them the switch would erase those."""
-        timeline = self._partition.timeline
-        if (replay := timeline.replay) and any(max(file.start, replay.start) < timeline.floor for file in lost):
-            return await self._partition.propose(Forgo(replay.epoch.number))
-        return False
 
     async def _stage_again(self) -> bool:
         """Counts what the unfinished replay has covered, and its blocks that are left don't hold."""
@@ -195,8 +191,8 @@ class Backfiller:
             return False
         if not (replay := timeline.replay) or not timeline.files.keys() >= set(lost):
             return False
-        if await self._forgo([timeline.files[name] for name in lost]):
-            return True
+        if not all(can_stage_again(timeline, timeline.files[name]) for name in lost):
+            return False  # It waits for a copy, or for an operator to give the file up.
         end, schedule = replay.governs or END_OF_TIME, [(0, replay.epoch)]
         ranges = joined(
             (max(timeline.files[name].start, replay.start), min(timeline.files[name].end, end)) for name in lost
@@ -251,9 +247,8 @@ def _around(timeline: Timeline, ranges: Iterable[Range]) -> dict[str, FileRef]:
 
 def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
     """Whether only a copy that someone puts back, or giving the file up, can end the absence."""
-    file, replay = absence.file, timeline.replay
-    is_staged = replay is not None and file.kind == "block" and file.epoch == replay.epoch.number
-    return not (absence.accepted or file.bucket or is_staged or can_rebuild(timeline, file))
+    file = absence.file
+    return not (absence.accepted or file.bucket or can_stage_again(timeline, file) or can_rebuild(timeline, file))
 
 
 def _is_watched(timeline: Timeline, absence: Absence) -> bool:

@@ -204,7 +204,7 @@ class CaughtUp(_Record, frozen=True):
 
 
 class Forgo(_Record, frozen=True):
-    """The replay gives up its expired minutes, since a block of theirs is lost and can't be counted again."""
+    """The replay gives up its expired minutes, since an operator has given up a staged block of theirs."""
 
     epoch: int
 

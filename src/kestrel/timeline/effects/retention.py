@@ -53,12 +53,14 @@ def _raise_floor(timeline: Prefix, record: records.Expire) -> bool:
     # An event that is not yet archived was accepted after `archived_time`, so it lies above this limit.
     if not timeline.floor < floor <= timeline.expirable():
         return False
-    if (
-        timeline.replay
-        and timeline.replay.start < floor
-        and not (record.spares and timeline.has_staged(timeline.replay, floor))
-    ):
-        forgo_before(timeline, timeline.replay, floor)
+    if (replay := timeline.replay) and replay.start < floor:
+        if not (record.spares and timeline.has_staged(replay, floor)):
+            forgo_before(timeline, replay, floor)
+        elif timeline.level >= 7 and any(
+            block.epoch == replay.epoch.number and len(block.holders) == 1
+            for block in timeline.select("block", max(timeline.floor, replay.start), floor)
+        ):
+            return False  # The leader waits for a draft's copies, but this one was staged after it had looked.
     timeline.floor = floor
     _keep_unjudged(timeline)
     return True
