@@ -20,6 +20,8 @@ RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0", 7: "0.7.0"}
 """The first release that knows each level."""
 OLDEST: Final = min(RELEASES)
 """Whatever states no level has this one."""
+PREVIOUS: Final = 6
+"""The lowest that is written or sent. Older clusters and logs rise to it first, and older nodes are refused."""
 NEWEST: Final = max(RELEASES)
 """Only the code of upgrades may use this, as `pyproject.toml` enforces. Behaviour goes by the number of its level."""
 _LEAVES = frozenset((str, int, bool, bytes, type(None)))

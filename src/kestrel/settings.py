@@ -1,11 +1,7 @@
 """The counting settings, and changes to them. A *minute* is always epoch milliseconds // 60,000."""
 
-from typing import Annotated
-
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
-
-from kestrel import levels
 
 MINUTE_MS = 60_000
 DAY_MINUTES = 1440
@@ -31,7 +27,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Once a new lateness has changed their length: (first minute, first generation, minutes in each), in order."""
     id_salt: bytes | UnsetType = UNSET
     """Only a timeline's settings have it: it stays with that timeline's indexes and runs, also in a restore."""
-    later_salt: Annotated[LaterSalt | UnsetType, levels.Since(5)] = UNSET
+    later_salt: LaterSalt | UnsetType = UNSET
 
     @property
     def salt(self) -> bytes:
@@ -106,9 +102,9 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """The operator was told that earlier minutes are gone, so the floor may leap to here."""
     closed_until: int = 0
     """Earlier windows had closed when it was made, and a longer lateness doesn't reopen them."""
-    types: Annotated[tuple[str, ...] | UnsetType, levels.Since(5)] = UNSET
+    types: tuple[str, ...] | UnsetType = UNSET
     """All that have been added so far."""
-    counts: Annotated[CountsRetention | UnsetType, levels.Since(6)] = UNSET
+    counts: CountsRetention | UnsetType = UNSET
     """Until an operator sets it, counts expire with the raw records."""
 
     @property

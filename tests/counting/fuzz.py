@@ -22,7 +22,6 @@ from uuid import UUID
 import numpy as np
 import pyarrow as pa
 
-from kestrel import levels
 from kestrel.archive.schema import PACKED
 from kestrel.archive.tally import count_batches
 from kestrel.counting.columns import TEXT_FIELDS, Columns, select_rows
@@ -166,7 +165,7 @@ def fuzz_decoding(random: Random) -> None:
 def fuzz_large_extras(random: Random) -> None:
     pages = [random.randbytes(random.choice([0, 50, 2500])).hex() for _ in range(random.randint(1, 8))]
     events = [random_event(random, NOW, 20) | ({"page": page} if page else {}) for page in pages]
-    router = Router(1, level=lambda: levels.NEWEST)
+    router = Router(1)
     router.add(exactly(json.dumps(events).encode()), array=True)
     rows = b"".join(chunk.rows for chunk in router.drain(random.choice([6000, 1 << 20])))
     assert Columns.from_rows(exactly(rows)).to_arrow() == Columns.from_rows(rows_of(events)).to_arrow()

@@ -88,9 +88,9 @@ def test_damaged_events_are_never_read(whole):
 
 
 @pytest.mark.parametrize("random_text", [True, False])
-def test_large_unknown_fields_are_compressed_only_if_that_pays(random_text):
+def test_large_unknown_fields_are_compressed(random_text):
     random = Random(2)
     pages = [random.randbytes(2000).hex() if random_text else f"/{n}" + "/news/today" * 400 for n in range(100)]
     rows = rows_of([EVENT | {"page": page} for page in pages])
-    assert (len(rows) > 400_000 and pages[-1].encode() in rows) if random_text else len(rows) < 40_000
+    assert 200_000 < len(rows) < 250_000 if random_text else len(rows) < 40_000
     assert [json.loads(event["extra"])["page"] for event in events_in(rows)] == pages

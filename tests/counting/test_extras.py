@@ -2,11 +2,11 @@
 
 import json
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from kestrel import levels
 from kestrel.counting.batches import TEXT_FIELDS, unpacked_size
 from kestrel.counting.columns import Columns, select_rows
 from kestrel.counting.decode import Router
@@ -22,11 +22,17 @@ STORED = bytes.fromhex(
 
 
 def apart(events, types=()):
-    router = Router(1, lambda: types, lambda: levels.NEWEST)
+    router = Router(1, lambda: types)
     assert router.add(json.dumps(events).encode(), array=True) == (len(events), [])
     (chunk,) = router.drain()
     assert chunk.size == unpacked_size(chunk.rows)
     return chunk.rows
+
+
+def inline(events):
+    """As releases before 0.6.0 wrote them."""
+    with patch("kestrel.counting.decode.frame_extras", None):
+        return rows_of(events)
 
 
 def fat(count, seed=0):
@@ -39,16 +45,16 @@ def test_the_stored_form_stays_readable():
     assert events_in(STORED) == events_in(rows_of([EVENT, EVENT | {"x": "y" * 5000}]))
 
 
-def test_only_the_newest_level_sets_them_apart_and_only_large_ones():
-    assert (apart(fat(20))[0], rows_of(fat(20))[0]) == (0x22, 0x20)
+def test_only_large_ones_are_set_apart():
+    assert (apart(fat(20))[0], inline(fat(20))[0]) == (0x22, 0x20)
     for small in [EVENT | {"x": "y" * 100}] * 100, [EVENT | {"x": "y" * 1000}]:
-        assert apart(small) == rows_of(small)
+        assert apart(small) == inline(small)
 
 
 def test_they_come_back_among_batches_of_every_kind():
     largest = [EVENT | {"x": "y" * 65_400}]
     batches = [fat(20), [EVENT | {"x": 1}] * 3, fat(1000, 1), largest, [EVENT], fat(9, 2)]
-    new, old = (b"".join(map(pack, batches)) + PLAIN_ROW for pack in (apart, rows_of))
+    new, old = (b"".join(map(pack, batches)) + PLAIN_ROW for pack in (apart, inline))
     assert events_in(new) == events_in([*map(apart, batches[:1]), new[len(apart(batches[0])) :]]) == events_in(old)
     assert unpacked_size(new) == unpacked_size(old) and len(new) < 0.6 * len(old)
     keep = np.arange(len(Columns.from_rows(new))) % 3 > 0
@@ -57,7 +63,7 @@ def test_they_come_back_among_batches_of_every_kind():
 
 def test_they_come_back_with_added_types():
     events = [event | {"type": "view"} for event in fat(20)]
-    expected = [event | {"type": "view"} for event in events_in(rows_of(fat(20)))]
+    expected = [event | {"type": "view"} for event in events_in(inline(fat(20)))]
     assert events_in(apart(events, ("view",)) * 2) == expected * 2
 
 

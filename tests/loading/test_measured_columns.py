@@ -3,7 +3,6 @@
 import csv
 import json
 import subprocess
-from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -16,7 +15,6 @@ from kestrel.client import Access, Denied
 from kestrel.client.transport import Transport
 from kestrel.counting.reference import amount_of, key_of
 from kestrel.epochs import fields
-from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Invalid, NotFound, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted, with_measured_fields
@@ -237,20 +235,3 @@ async def test_an_import_does_not_turn_from_a_failing_gateway_to_one_that_names_
     transport.exchange = exchange
     with pytest.raises(Unavailable, match="summed fields"):
         await with_measured_fields(Mapping(), transport, 10)
-
-
-@pytest.mark.parametrize(("epochs", "is_answered"), [((1, 1), True), ((0, 1), True), ((1, 2), False), ((0, 0), False)])
-async def test_in_an_upgrade_a_gateway_without_the_store_checks_its_epochs_with_the_leaders(epochs, is_answered):
-    async def read(_):
-        raise Unavailable("cut off")
-
-    async def call(partition, *_):
-        if not (epoch := epochs[partition]):
-            raise Unavailable("no leader")
-        return Beginnings(0, {epoch: 0})
-
-    settings = SimpleNamespace(partitions=2)
-    view = SimpleNamespace(read=read, revision_of=len, on_change=id, settings=settings, level=5, documents={})
-    answers = fields.Answers(SimpleNamespace(view=view, leaders=SimpleNamespace(call=call)))
-    with nullcontext() if is_answered else pytest.raises(Unavailable, match="latest epoch"):
-        assert json.loads((await answers.get(None)).body) == {"sums": [], "views": []}

@@ -14,7 +14,7 @@ from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.lost_files import DESCRIBED, accept_loss, describe_absences
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Level, Missing
+from kestrel.timeline.records import Missing
 from kestrel.timeline.timeline import Timeline
 from tests.simulator.lost_files import lose
 from tests.simulator.oracle import Broken
@@ -124,20 +124,15 @@ def test_an_accepted_loss_keeps_counts_and_epoch_and_lets_a_replay_finish():
     simulate(SEED, story)
 
 
-@pytest.mark.parametrize("level", [5, 6])
-def test_events_that_are_archived_after_their_archive_was_given_up_mark_its_minutes(level):
+def test_events_that_are_archived_after_their_archive_was_given_up_mark_its_minutes():
     async def story(world):
         scene, files = await with_old_archive(world)
         partition, name = leading(world, scene.number), files["archive"].name
         lose(world, files["archive"])
-        for process in world.processes.values():
-            if replica := process.partitions.get(scene.number):
-                replica.timeline.level = level
         with patch("kestrel.slowpath.duties._archive", unavailable):
             await scene.sender.offer(scene.event("c", world.start_ms))
             assert not (await accept_loss(partition.node.files.fetch, partition, name)).held
         await soon(lambda: partition.timeline.absent[name].held, 90)
-        await partition.propose(Level(6))
         assert await scene.window() == ("exact", "amendment", 2)
         assert INCOMPLETE in (await scene.reader.read("acme", True, scene.leader.name)).windows
 

@@ -1,7 +1,6 @@
 """Windows that close during an activation are recounted at once, although another epoch's replay is unfinished."""
 
 import asyncio
-from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -12,19 +11,17 @@ from kestrel.epochs import progress
 from kestrel.epochs.beside_replay import DUTY, _Recount
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.restating import compare_totals
-from kestrel.epochs.retention import describe_hold
 from kestrel.epochs.staging import _Round
 from kestrel.errors import Unavailable
 from kestrel.slowpath.replay import count_range
-from kestrel.timeline.records import Book, Switch
-from tests.simulator import custom_rule, run, settings, stripes
+from kestrel.timeline.records import Switch
+from tests.simulator import custom_rule, run, stripes
 from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.clients import ADVERTISERS, Reader
 from tests.simulator.run import simulate
 from tests.simulator.test_activation import activate, miss_a_closing
 from tests.simulator.test_hard_times import jobs_go_through, leading, order, soon
 from tests.simulator.test_named_failures import SEED, Scene
-from tests.simulator.world import World
 
 OTHER = Epoch(2, Rules(block_publishers=("p2",)))
 
@@ -69,41 +66,6 @@ def test_the_window_is_recounted_and_the_replay_keeps_the_earlier_ones(replay_is
         assert timeline.restated[2].counts == timeline.restated[3].counts == {"acme": (1, 0, 0, 0)}
 
     simulate(SEED, story)
-
-
-def test_before_the_upgrade_is_finished_the_epoch_says_what_it_waits_for():
-    async def story(world):
-        scene = await beside_a_staged_replay(world)
-        timeline = await miss_a_closing(world, scene, 3)
-        await asyncio.sleep(30)
-        part = await progress_of(scene, 3)
-        assert part.catching_up and "replay of epoch 2" in part.waiting and "finish-upgrade" in part.waiting
-        world.cluster = world.cluster.at_newest_level()
-        world.announce()
-        await soon(lambda: timeline.epoch_of(scene.minute).number == 3, 60)
-
-    with patch.object(run, "World", partial(World, level=5)):
-        simulate(SEED, story)
-
-
-def test_before_the_upgrade_is_finished_a_cut_waits_for_the_recount_behind_the_replay():
-    async def story(world):
-        scene, retention_ms = await beside_a_staged_replay(world), 300_000
-        timeline, partition = await miss_a_closing(world, scene, 3), leading(world, scene.number)
-        await partition.propose(Book("acme", 0, "rates", b"x"))
-        await asyncio.sleep(420)
-        settings.order(world, world.settings.lateness_ms, retention_ms, (world.true_ms() - retention_ms) // 60_000)
-        await soon(lambda: "it follows epoch 2" in str(describe_hold(partition.node.view, partition)))
-        await asyncio.sleep(60)
-        assert timeline.floor <= scene.minute < timeline.change.floor
-        partition.observers.append((records := []).append)
-        order(world, OTHER, cancelled=True)
-        await soon(lambda: timeline.floor > scene.minute, 120)
-        (switch,) = (each for each in records if isinstance(each, Switch))
-        assert (switch.epoch, switch.restated.counts) == (3, {"acme": (1, 0, 0, 0)})
-
-    with patch.object(run, "World", partial(World, level=5)):
-        simulate(SEED, story)
 
 
 @pytest.mark.parametrize("logs", [0, 2])

@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -26,7 +25,6 @@ from tests.simulator.test_home_goes_back import keep_the_window_open
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 from tests.simulator.test_unpublished import move, until
-from tests.simulator.world import World
 
 
 def home_of(scene):
@@ -108,8 +106,7 @@ def test_an_old_order_to_trust_disks_breaks_no_stripes_after_a_later_crash():
     simulate(SEED, story)
 
 
-@pytest.mark.parametrize("level", [5, 6])
-def test_a_home_that_goes_back_to_before_a_resize_recovers_at_any_level(level):
+def test_a_home_that_goes_back_to_before_a_resize_recovers():
     async def story(world):
         scene = SpreadScene(world)
         keep_the_window_open(world)
@@ -120,13 +117,12 @@ def test_a_home_that_goes_back_to_before_a_resize_recovers_at_any_level(level):
         async with home_of(scene).stepping:
             await scene.send(*"abcd")
             await scene.trust_disks(scene.number, old)
-        assert (await scene.window())[2] == 5 and scene.timeline.level == level
+        assert (await scene.window())[2] == 5
         await scene.send("before", *"abcde")
         await scene.until(scene.closes_at + 47_000)
         await scene.end_with(6)
 
-    with patch("tests.simulator.run.World", partial(World, level=level)):
-        simulate(SEED, story)
+    simulate(SEED, story)
 
 
 def test_restarted_stripes_that_are_ahead_of_their_home_get_their_folds():

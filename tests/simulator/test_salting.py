@@ -1,4 +1,4 @@
-"""A history that began without a salt gets one when its upgrade is finished."""
+"""A history that began without a salt gets one when its log rises to level 6."""
 
 import json
 from unittest.mock import patch
@@ -21,7 +21,7 @@ from tests.simulator.world import World
 class UnsaltedWorld(World):
     def __init__(self, *arguments):
         super().__init__(*arguments, level=levels.OLDEST)
-        self.cluster = replace(self.cluster, id_salt=UNSET)
+        self.cluster = replace(self.cluster, id_salt=UNSET, level=levels.PREVIOUS)
         for process in self.processes.values():
             process.view.cluster = self.cluster
         self.later(self.random.uniform(5, 20), self._finish_upgrade)

@@ -16,16 +16,7 @@ from tests.simulator.process import Network, View
 from tests.simulator.run import FAULTS_S, simulate
 from tests.simulator.world import World
 
-HARMLESS = (
-    "Fenced.",
-    "NodeReport.",
-    "PartitionReport.",
-    "AskStretch.most_bytes",
-    "AskStretch.senders_until",
-    "Report.senders_times",
-    "AskHistory.is_following",
-    "AskHistory.route",
-)
+HARMLESS = ()
 """New fields that the previous release ignores, and that change no record."""
 
 
@@ -54,7 +45,7 @@ class UpgradingWorld(World):
             self.fail(Broken(f"{new} was used before the upgrade was finished"))
 
 
-def simulate_upgrade(seed, level=levels.OLDEST, **options):
+def simulate_upgrade(seed, level=levels.PREVIOUS, **options):
     refresh, send, call, apply = View.refresh, Network.send, Network.call, Partition._apply_entry
 
     def refreshing(view):

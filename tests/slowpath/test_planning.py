@@ -6,7 +6,7 @@ from itertools import count, pairwise, product
 import pytest
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.archive import sharing
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Invalid
@@ -214,6 +214,5 @@ def test_a_partition_with_very_many_files_has_its_stripes_join_their_full_archiv
     assert 60 < max(left) < 90 and not plan_compaction(timeline)
 
 
-@pytest.mark.parametrize("change", [{"level": levels.OLDEST}, {"exact_until": MIDNIGHT + 3 * DAY_MINUTES}])
-def test_no_archive_is_joined_during_an_upgrade_or_once_it_has_moved_away(change):
-    assert not plan_for_stripes(replace(full_archives(300, 2, 2 * MANY_FILES), **change))
+def test_no_archive_is_joined_once_it_has_moved_away():
+    assert not plan_for_stripes(replace(full_archives(300, 2, 2 * MANY_FILES), exact_until=MIDNIGHT + 3 * DAY_MINUTES))

@@ -63,7 +63,7 @@ class World:
         self.append(1, False, b"")
 
     def send(self, *events: Event) -> None:
-        router = Router(1, level=lambda: self.timeline.level)
+        router = Router(1)
         assert router.add(json.dumps(events).encode(), array=True) == (len(events), [])
         (chunk,) = router.drain()
         self.log += enumerate(events, self.timeline.position + 1)

@@ -1,6 +1,5 @@
 """A stuck partition's entries are written again, so that they don't keep the files that others have filled."""
 
-import asyncio
 import contextlib
 import os
 from functools import partial
@@ -18,7 +17,7 @@ from tests.cluster import event, wait_until
 from tests.known_bugs.clusters import counted, with_startup_code
 from tests.serving.reading import save, this_minute
 from tests.storage import test_recovery
-from tests.storage.waiting import flip, settle, until
+from tests.storage.waiting import flip, settle
 
 STUCK, BUSY, FILES = 0, 1, 20
 TICKS = [Entry(position, 1, position, position % 2 == 0, b"%d" % position) for position in range(1, FILES + 1)]
@@ -81,22 +80,6 @@ async def test_it_does_not_wait_for_the_disk_to_fill(tmp_path, monkeypatch):
     with opened(tmp_path) as wal:
         await get_stuck(wal)
         assert await sweep(wal, carrying.OLD_IF_CROWDED_S)
-
-
-async def test_nothing_is_carried_while_an_earlier_release_may_come_back(wal, monkeypatch):
-    monkeypatch.setattr(carrying, "OLD_S", 0)
-    monkeypatch.setattr(carrying, "EVERY_S", 0)
-    seen = []
-
-    def level():
-        seen.append(any(slot.carried for slot in wal.log(STUCK).slots()))
-        return 5 if len(seen) < 5 else 6
-
-    task = asyncio.create_task(Carrier(wal).run(level))
-    await until(lambda: len(seen) >= 6)
-    task.cancel()
-    await asyncio.wait([task])
-    assert seen[:6] == [False] * 5 + [True]
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])

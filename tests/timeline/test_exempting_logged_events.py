@@ -2,7 +2,7 @@
 
 import pytest
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.guarded import CAP, DefinitionFailed
@@ -48,11 +48,9 @@ def test_a_late_record_is_exempted_even_if_it_was_archived_unjudged(timeline, mo
         assert [any(each.covers(RULE, position, 60) for each in found) for position in (10, 11)] == [True, False]
 
 
-def test_no_click_is_exempted_from_the_cap_while_the_previous_release_may_count_it(timeline):
+def test_a_click_is_exempted_from_the_cap(timeline):
     error = LateRecordsFailed(RULE + CAP, "", [(21, 60, "a")])
     assert len(at_fault(timeline, error)) == 1
-    timeline.level = levels.OLDEST
-    assert at_fault(timeline, error) == []
 
 
 def test_it_takes_effect_once_and_outdates_folds_and_steps(timeline):

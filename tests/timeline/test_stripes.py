@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster import layouts
 from kestrel.counting.epoch import Epoch
 from kestrel.errors import Conflict, Unavailable
@@ -147,8 +146,6 @@ def test_nothing_expires_that_a_stripe_may_still_admit(home):
 
 def test_a_stripes_number_is_never_planned_twice(home):
     assert not home.write(records.Planned((1024,)))
-    with pytest.raises(Conflict, match="finish-upgrade"):
-        records.readable(records.Planned((2048,)), levels.OLDEST)
 
 
 def test_a_restore_ends_the_stripes_and_only_archived_receipts_outlive_it(home):

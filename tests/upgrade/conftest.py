@@ -23,7 +23,7 @@ def install(level: int) -> Release:
     return Release(name, level, subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout[:-1])
 
 
-@pytest.fixture(scope="session", params=range(levels.OLDEST, levels.NEWEST), ids=levels.RELEASES.get)
+@pytest.fixture(scope="session", params=range(levels.PREVIOUS, levels.NEWEST), ids=levels.RELEASES.get)
 def earlier(request) -> Release:
     """Each release that this one runs beside."""
     return install(request.param)

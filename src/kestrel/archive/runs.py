@@ -9,13 +9,11 @@ import os
 import weakref
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
 from kestrel.archive.packing import pack, unpack
 from kestrel.counting.epoch import Schedule
@@ -34,7 +32,7 @@ logger = logging.getLogger(__name__)
 MAGIC = b"KRUN"
 FORMAT = 1
 SHELF_FORMAT = 2
-"""Format 1, with packed rows of views. It needs level 6."""
+"""Format 1, with packed rows of views."""
 LEAST_IDS = 2**18
 """Fewer stay in memory, and go into a later run."""
 
@@ -46,7 +44,7 @@ class _Header(Struct, frozen=True, omit_defaults=True):
     counts: Extent
     epochs: list[tuple[int, int, int]]
     """The ranges of minutes that have counts, each with the number of the epoch that they were counted under."""
-    shelf: Annotated[list[tuple[int, Extent]], levels.Since(6)] = []
+    shelf: list[tuple[int, Extent]] = []
     """Further rows of views, as `Shelf.export` gives them."""
 
 
@@ -58,13 +56,12 @@ def write_run(
     generations: range,
     counted_from: int,
     schedule: Schedule,
-    packs_views: bool = True,
 ) -> RunRef | None:
     """The fold must be at the end of the positions (after, through], and its counts right from that minute on."""
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
     name, path = store.new(partition, RUN_SUFFIX)
-    table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=not packs_views)
+    table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
         with FrameWriter(path) as file:
@@ -73,7 +70,7 @@ def write_run(
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]
             epochs = number_ranges(schedule, counted_from, end)
-            parts = tallies.shelf.export(counted_from) if packs_views else ()
+            parts = tallies.shelf.export(counted_from)
             shelf = [(minute, file.write(part)) for minute, part in parts]
             counts = file.write(pack(table))
             header = _Header(contents.width, file.write(offsets.tobytes()), pieces, counts, epochs, shelf)

@@ -4,14 +4,12 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import count
-from typing import Annotated
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct, json, structs
 
-from kestrel import levels
 from kestrel.archive.block import Kind
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.query import visible_rows
@@ -41,7 +39,7 @@ class Difference(Struct, frozen=True):
     epoch: int
     served: Tally
     recounted: Tally
-    view: Annotated[str, levels.Since(5)] = ""
+    view: str = ""
     """If set, `campaign` is a key of that view, as JSON."""
 
     @property

@@ -6,9 +6,8 @@ archiving, compaction, new rules or a takeover comes between them.
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable
 from functools import partial
-from typing import Any
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -50,8 +49,6 @@ class ReadPage(Struct, frozen=True):
     within: tuple[int, int] | None = None
     """The range in milliseconds, if it cuts a minute."""
     schedule: list[tuple[int, Epoch]] = []
-    as_marks: bool = False
-    """Only for `previous/lookalikes.py`."""
 
 
 class Page(Struct, frozen=True):
@@ -59,8 +56,8 @@ class Page(Struct, frozen=True):
     following: ReadPage | None
 
 
-def install(node: Host, read: Callable[[Host, ReadPage], Coroutine[Any, Any, Page]] | None = None) -> None:
-    node.network.handle(ReadPage, partial(read or read_page, node), stoppable=True)
+def install(node: Host) -> None:
+    node.network.handle(ReadPage, partial(read_page, node), stoppable=True)
     if node.api is not None:
         node.api.route("GET", "/v1/log", partial(_get, node))
 

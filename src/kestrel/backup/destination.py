@@ -6,7 +6,6 @@ Every method but `receive` blocks.
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Container, Iterable
 from contextlib import AbstractContextManager
-from typing import Annotated
 
 import msgspec
 from msgspec import Struct
@@ -47,7 +46,7 @@ class Manifest(Struct, frozen=True):
     namespace: str = ""
     """Formats before 3 name none."""
     ancestors: tuple[str, ...] = ()
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    level: int = levels.OLDEST
     """The highest level of the cluster and of its timelines."""
 
 

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
-from kestrel import levels
 from kestrel.backup.destination import Destination
 from kestrel.backup.succession import missing_orders
 from kestrel.backup.wire import BINARY, Begin, Begun, Finish, file_parameter
@@ -116,7 +115,7 @@ def _types_to_add(begun: Begun, named: Sequence[str]) -> tuple[str, ...]:
         raise Conflict("--add-type needs a cluster of release 0.6.0 or newer")
     if begun.done and (missing := {*named}.difference(begun.types or ())):
         raise Conflict(f"this cluster is open already, without {min(missing)}; use `kestrel cluster set --add-type`")
-    return with_added(begun.types or (), named, levels.NEWEST)
+    return with_added(begun.types or (), named)
 
 
 def _in_parts(orders: Iterable[Order]) -> Iterator[str]:

@@ -49,7 +49,7 @@ class Outline(Struct, frozen=True):
     """Required, so that no backup is taken of a cluster before 0.4.0: its logs would not record their marks."""
     ancestors: tuple[str, ...] = ()
     """The ids of the clusters that it was restored from, the latest first."""
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    level: int = levels.OLDEST
 
 
 class Begin(Struct, frozen=True):

@@ -32,8 +32,6 @@ class Since(Struct, frozen=True):
     sums: SumChanges
     may_admit: MayAdmit
     incomplete_in: Callable[[int, int], Iterable[Period]]
-    restates: bool
-    """Whether a campaign gets an adjustment of nothing if its events without a value may be other ones now."""
 
 
 class _Billed(Struct):
@@ -96,7 +94,7 @@ def adjust(
                 causes.update(_why_recounted(campaign, more, count, before, since))
             if at_old_prices != amount or (more_missing and not causes):
                 causes.add("rates")
-        if since and since.restates and (types := {name for _, name, _ in +_missing(lines)}):
+        if since and (types := {name for _, name, _ in +_missing(lines)}):
             if not recounted:
                 causes |= _why_exchanged(campaign, types, count, before, since)
             if _reprices_missing(campaign, parts, tariff, before.invoice.revision):

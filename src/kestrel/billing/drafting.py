@@ -55,7 +55,6 @@ class Pricing(Struct, frozen=True):
     is_sure_of_time: bool
     floor: int
     if_done: bool = False
-    level: int = 6
     types: tuple[str, ...] = BUILT_IN_TYPES
 
 
@@ -97,7 +96,7 @@ def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns, new.prices or UNSET),
         _tariff(store, job),
     )
-    check_types(rates, job.level, job.types)
+    check_types(rates, job.types)
     minute = _first_minute(job, tariff, new.start)
     until = tariff.next_change(minute) if tariff else None
     answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
@@ -125,7 +124,7 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         raise Invalid("the rates need a currency, such as --currency USD")
     changes = list(editor.revisions(edits)) if edits else []
     for change in changes:
-        check_types(change.rates, job.level, job.types)
+        check_types(change.rates, job.types)
     answer = documents.as_json({"notes": editor.notes})
     if job.if_done and not order.dry_run:
         return _done(job, tariff, changes, zone, answer)
@@ -225,9 +224,7 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
     late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
     changes = EpochChanges(store, timeline.schedule, job.shared, job.rules)
-    # Earlier releases can't verify an adjustment of nothing. So below level 6 it asks, but no consent is stored.
-    restates = timeline.level >= 6 or not job.accepts_missing
-    since = charges.Since(late, cache(changes.sums), cache(changes.may_admit), timeline.incomplete_in, restates)
+    since = charges.Since(late, cache(changes.sums), cache(changes.may_admit), timeline.incomplete_in)
     drafts = ledger.draft(timeline, subject, tariff, issued, counts, since)
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import leader, relay
 from kestrel.billing.books import Period, no_such_invoice, partition_in
 from kestrel.billing.evidence import Cursor
@@ -30,7 +30,6 @@ from kestrel.times import parse_minute
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 _ORDER_BYTES = 16 * limits.KIB
-_TYPE_PRICES = re.compile(rb'"prices"\s*+:\s*+\{\s*+"\w++"\s*+:\s*+\{')
 
 
 class InvoiceRequest(Struct, frozen=True, forbid_unknown_fields=True, rename={"start": "from", "end": "to"}):
@@ -83,8 +82,6 @@ async def _write_rates(
     """Large bodies are passed on one at a time. Copying several in one turn would hold up the loop."""
     advertiser, by = request.advertiser, await author_of(node.view, request)
     partition, edits = _partition_of(node, advertiser), request.method == "PATCH"
-    if node.view.level < 5 and _TYPE_PRICES.search(request.body):  # The leader may not know of them.
-        levels.require(node.view.level, "a price for a type", 5)
     # A second copy would meet the version that the first has made, and 412 promises that nothing was written.
     named = request.headers.get(VERSION_HEADER.lower(), "").strip()
     repeat, if_done = named in ("", IF_DONE), named == IF_DONE
@@ -119,8 +116,7 @@ async def _issue(node: Host, request: Request) -> Reply:
     order = request.json(InvoiceRequest)
     advertiser, period = check_name(str(order.advertiser), "advertiser"), order.period()
     partition, by = _partition_of(node, advertiser), None if order.dry_run else await author_of(node.view, request)
-    accepts = order.accept_missing and node.view.level >= 5  # Below that, nothing can be missing.
-    issue = leader.Issue(partition, advertiser, period, order.dry_run, by, sees_authors(request), accepts)
+    issue = leader.Issue(partition, advertiser, period, order.dry_run, by, sees_authors(request), order.accept_missing)
     return await _ask(node, partition, issue)
 
 

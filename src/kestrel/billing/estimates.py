@@ -3,13 +3,11 @@
 import dataclasses
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from typing import Annotated
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
@@ -43,7 +41,7 @@ class Change(Struct):
     clicks: int
     currency: str | None
     amount: str | None
-    types: Annotated[dict[str, TypeUsage] | UnsetType, levels.Since(5)] = UNSET
+    types: dict[str, TypeUsage] | UnsetType = UNSET
 
     @classmethod
     def of(cls, advertiser: str, parts: Mapping[int, Billable], currency: str | None, amount: str | None) -> "Change":

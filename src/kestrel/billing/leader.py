@@ -10,13 +10,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import documents, drafting, evidence, verifying
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
@@ -102,7 +102,7 @@ class Issue(Struct, frozen=True):
     dry_run: bool = False
     by: Author | None = None
     shows_author: bool = False
-    accepts_missing: Annotated[bool, levels.Since(5)] = False
+    accepts_missing: bool = False
 
 
 @topic(0x32636407)
@@ -176,7 +176,7 @@ class Clerk:
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             now, floor = _now(partition), timeline.counts_floor
             pricing = drafting.Pricing(request.partition, books, request.by, now, is_sure, floor)
-            pricing = replace(pricing, if_done=request.if_done, level=timeline.level, types=all_types(timeline.change))
+            pricing = replace(pricing, if_done=request.if_done, types=all_types(timeline.change))
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = lane_of(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)

@@ -119,11 +119,9 @@ def _check_prices(prices: CampaignRates, whose: str) -> None:
         check_price(text, f"the {name}{whose}")
 
 
-def check_types(rates: Rates, level: int, known: Collection[str]) -> None:
+def check_types(rates: Rates, known: Collection[str]) -> None:
     """A misspelt type would be free, and nobody would notice before the invoice."""
-    if priced := rates.priced_types():
-        levels.require(level, "a price for a type", 5)
-    if unknown := priced.difference(known):
+    if unknown := rates.priced_types().difference(known):
         raise Invalid(f"the prices name the type {min(unknown)!r}, and this cluster has only {', '.join(known)}")
 
 

@@ -5,7 +5,6 @@ from contextlib import AbstractContextManager, nullcontext
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.billing.documents import Pieces
 from kestrel.errors import Overloaded, Unavailable
 from kestrel.http.messages import JSON, Download, Response
@@ -27,10 +26,9 @@ class ReadPiece(Struct, frozen=True):
     ticket: int
 
 
-@levels.since(6)
 @topic(0x5D17C8B3)
 class KeepPieces(Struct, frozen=True):
-    """Their reader is slow, but still there. Sent at any level, since earlier releases drop it."""
+    """Their reader is slow, but still there."""
 
     ticket: int
 

@@ -1,10 +1,8 @@
 """What a breakdown's gateway, the leaders and the workers tell each other."""
 
-from typing import Annotated
-
 from msgspec import Struct
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.counting.epoch import Epoch
 from kestrel.settings import Settings
 from kestrel.timeline.files import FileRef
@@ -28,7 +26,7 @@ class Pass(Struct, frozen=True):
     buckets: bytes | None = None
     """Those of the sketch whose keys are wanted. None wants all keys."""
     most_bytes: int = limits.BREAKDOWN_FIRST_BYTES
-    types_of: Annotated[bytes | None, levels.Since(5)] = None
+    types_of: bytes | None = None
     """The rows that the answer lists. If it has these, the pass only finds `Found.types`."""
 
 
@@ -41,7 +39,7 @@ class Found(Struct, frozen=True):
     sketch: bytes | None = None
     row_bytes: int = 0
     """The size of a row, on average, where there were too many."""
-    types: Annotated[bytes | None, levels.Since(5)] = None
+    types: bytes | None = None
     """Set if there are added or summed types. See `types.py`."""
 
     @property

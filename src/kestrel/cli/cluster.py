@@ -299,13 +299,7 @@ def _spread(client: Client, args: argparse.Namespace) -> None:
 
 def _finish_upgrade(client: Client, args: argparse.Namespace) -> None:
     timeout_ms = parse_duration(args.timeout, "--timeout")
-    # A gateway of 0.5.0 would finish its own upgrade from 0.4.0, which can't be undone either.
-    if (status := _status(client)).level < 5 and any(each.release == levels.RELEASES[5] for each in status.nodes):
-        raise Conflict("a node still runs an earlier release; upgrade or remove it before finishing")
-    try:
-        level = client.call("POST", "/v1/upgrade/finish")["level"]
-    except NotFound:
-        level = levels.OLDEST
+    level = client.call("POST", "/v1/upgrade/finish")["level"]
     if level < levels.NEWEST:
         raise Conflict("a gateway still runs an earlier release; upgrade every node before finishing")
 

@@ -28,7 +28,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import levels, resources
+from kestrel import resources
 from kestrel.cli import disasters, launching, node
 from kestrel.cluster import identity
 from kestrel.cluster.config import Role, TlsFiles
@@ -71,7 +71,7 @@ class Machine(Struct, forbid_unknown_fields=True, kw_only=True):
     expected_nodes: int | None = None
     gone_after: str | None = None
     archive: str | None = None
-    moved_from: Annotated[str | None, levels.Since(5)] = None
+    moved_from: str | None = None
     log_level: str | None = None
     plaintext: bool = False
     tls: TlsFiles | None = None

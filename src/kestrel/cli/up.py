@@ -17,7 +17,6 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 from secrets import token_hex
-from typing import Annotated
 
 import msgspec
 from msgspec import Struct
@@ -58,7 +57,7 @@ class Setup(Struct, frozen=True):
     etcd: str
     namespace: str
     archive: str = ""
-    moved_from: Annotated[str, levels.Since(5)] = ""
+    moved_from: str = ""
 
 
 class _Gateway(Struct, frozen=True):

@@ -5,12 +5,10 @@ import re
 import ssl
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
 from urllib.parse import urlsplit
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import Invalid
 from kestrel.meta.store import MetaStore
 from kestrel.net.certificates import Certificates
@@ -84,7 +82,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """A node that is silent for this long is replaced."""
     archive: str = ""
     """The bucket, as s3://BUCKET/PREFIX, to which the partitions that this node leads move old records."""
-    moved_from: Annotated[str, levels.Since(5)] = ""
+    moved_from: str = ""
     """An earlier `archive` of this very cluster, in which it goes on deleting what expires."""
     up_dir: Path | None = None
     """The folder of the `kestrel up` that runs it, which the commands that status suggests must name."""

@@ -7,7 +7,6 @@ import os
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from secrets import randbits, token_bytes, token_hex
-from typing import Annotated
 
 import msgspec
 from msgspec import Struct
@@ -59,9 +58,9 @@ class _Place(Struct, frozen=True):
 
     identity_born_ns: int
     mark_born_ns: int
-    reserved_ns: Annotated[int, levels.Since(6)] = 0
+    reserved_ns: int = 0
     """The birth of a mark for which space was reserved. Earlier releases ignore these two."""
-    overwritten_ns: Annotated[int, levels.Since(6)] = 0
+    overwritten_ns: int = 0
     """When a copy was last written over the mark."""
 
 

@@ -4,12 +4,10 @@ Only the partition's log decides. Its leader publishes the layout, for the coord
 """
 
 from collections.abc import Mapping
-from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.timeline.prefix import Prefix
 from kestrel.timeline.stripes import MOST_HOMES, home_of, is_stripe
 from kestrel.topics import topic
@@ -27,7 +25,7 @@ class Layout(Struct, frozen=True):
     serials: int = 0
     """The highest that has been used."""
     draining: bool = False
-    retiring: Annotated[tuple[tuple[int, ...], ...], levels.Since(6)] = ()
+    retiring: tuple[tuple[int, ...], ...] = ()
     """The earlier sets of stripes whose events are not all archived yet, oldest first."""
 
     @property
@@ -51,7 +49,6 @@ class Wish(Struct, frozen=True):
     by_operator: bool = False
 
 
-@levels.since(5)
 @topic(0x4C9E03F6)
 class AskLayout(Struct, frozen=True):
     """For the home's leader, so that gateways find new stripes even while the metadata store is down."""
@@ -59,7 +56,6 @@ class AskLayout(Struct, frozen=True):
     home: int
 
 
-@levels.since(6)
 @topic(0x6B2D94E8)
 class CheckSpreading(Struct, frozen=True):
     """For the home's leader. It raises `Conflict` if the partition has to stay on one log."""

@@ -124,9 +124,8 @@ class Membership:
                 f"{mine.cluster}; stop the one that doesn't belong, or start it with the right folder and namespace"
             )
         if peer.level < (level := self._cluster().level):
-            return (
-                f"{who} runs an earlier release, and the cluster has finished its upgrade to level {level}; upgrade it"
-            )
+            release = Member(peer.node, "", "", "", (), run=peer.run).release
+            return f"{who} runs Kestrel {release}, and the cluster has been upgraded to level {level}; upgrade it"
         recorded = await self._is_recorded(peer)
         if recorded:
             self._admitted[peer.node] = peer

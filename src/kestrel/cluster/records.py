@@ -4,8 +4,6 @@ Every node watches `shared/`, whose size follows the number of partitions. Only 
 whose size follows the number of nodes.
 """
 
-from typing import Annotated
-
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
@@ -70,10 +68,10 @@ class Cluster(Struct, frozen=True):
     """Clusters that were created before release 0.4.0 have none."""
     created: int = 0
     """In epoch seconds. 0 if that was before release 0.4.0."""
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
-    first_level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    level: int = levels.OLDEST
+    first_level: int = levels.OLDEST
     """The level that it was created at, and so that of each log's first entry."""
-    upgraded: Annotated[int, levels.Since(5)] = 0
+    upgraded: int = 0
     """When its last upgrade was finished, in epoch milliseconds."""
 
     @property
@@ -84,8 +82,11 @@ class Cluster(Struct, frozen=True):
     def rotations(self) -> Rotations | None:
         return Rotations(self.secret_proof, self.retired) if self.retired else None
 
+    def at_level(self, level: int) -> "Cluster":
+        return replace(self, label=labelled(self.id, level), level=level)
+
     def at_newest_level(self) -> "Cluster":
-        return replace(self, label=labelled(self.id, levels.NEWEST), level=levels.NEWEST)
+        return self.at_level(levels.NEWEST)
 
     def of_new_timeline(self) -> Settings:
         return replace(self.settings, id_salt=self.id_salt)

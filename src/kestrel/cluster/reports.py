@@ -1,7 +1,5 @@
 """What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
 
-from typing import Annotated
-
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -72,7 +70,7 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     waiting: str = ""
     """Why this replica can't lead, follow or take over, in words for an operator. Empty if nothing holds it up."""
     obstacle: Obstacle | None = None
-    unanswered: Annotated[tuple[str, ...], levels.Since(6)] = ()
+    unanswered: tuple[str, ...] = ()
     """The replicas that have not answered its takeover, whose disks may therefore be sound."""
 
     events_per_s: float = 0.0
@@ -97,8 +95,8 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     """Work under way, in words: "replay of epoch 2: 1,000 events"."""
     alarms: tuple[str, ...] = ()
     """Whatever else an operator must know, in words: the two paths differed, events are refused, clocks disagree."""
-    cores: Annotated[float, levels.Since(6)] = 0.0
-    bytes_per_s: Annotated[int, levels.Since(6)] = 0
+    cores: float = 0.0
+    bytes_per_s: int = 0
     """What leading it has just cost, and for how much. See `control/effort.py`."""
 
 
@@ -124,12 +122,12 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     slow: str = ""
     """What is slower on its machine than on others: "network", "disk" or "processor"."""
     alarms: tuple[str, ...] = ()
-    release: Annotated[str, levels.Since(5)] = levels.RELEASES[levels.OLDEST]
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    release: str = levels.RELEASES[levels.OLDEST]
+    level: int = levels.OLDEST
     """The level that it has reached, with all the partitions that it leads."""
-    nearest_zone_ms: Annotated[int, levels.Since(5)] = 0
+    nearest_zone_ms: int = 0
     """Its usual round trip to the nearest other zone. 0 if it knows none."""
-    has_room: Annotated[bool, levels.Since(6)] = False
+    has_room: bool = False
     """Its loop and its cores could take more work."""
-    refused_bytes_per_s: Annotated[dict[int, int], levels.Since(6)] = {}
+    refused_bytes_per_s: dict[int, int] = {}
     """By log, what its gateway has just refused."""

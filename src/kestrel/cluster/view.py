@@ -18,6 +18,7 @@ from kestrel.cluster.directory import Directory
 from kestrel.cluster.distances import Distances
 from kestrel.cluster.layouts import Layout
 from kestrel.cluster.membership import Membership, register
+from kestrel.cluster.old_clusters import raise_old_cluster
 from kestrel.cluster.records import (
     CLUSTER,
     COORDINATOR,
@@ -275,7 +276,8 @@ class ClusterView:
     async def _join(self, config: NodeConfig) -> None:
         seen = await recovery.require_current(self._store, config.dir)
         choose = partial(choose_partitions, self._store, config) if config.any_partitions else None
-        self.cluster = await identity.find_or_create(self._store, config.secrets, config.settings, {}, choose)
+        await identity.find_or_create(self._store, config.secrets, config.settings, {}, choose)
+        self.cluster = await raise_old_cluster(self._store)
         self.settings = self.cluster.settings
         await asyncio.to_thread(identity.claim_folder, config, self.cluster)
         self.folder = config.dir

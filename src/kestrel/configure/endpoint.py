@@ -6,7 +6,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.cluster import changes
 from kestrel.cluster.issued import author_of
 from kestrel.configure import types
@@ -61,10 +61,10 @@ async def _post(node: Host, request: Request) -> Response:
         last = each.change if each.change and each.change.follows(last) else last
     before = last.of(node.view.settings) if last else node.view.settings
     changes.check(after := replace(before, **given))
-    added = types.with_added(all_types(last), order.add_types, node.view.level)
+    added = types.with_added(all_types(last), order.add_types)
     new_types = [name for name in added if name not in all_types(last)]
     counts_before = last.counts.retention_ms if last and last.counts else 0
-    counts_after = counts_retention(order, after, node.view.level) or counts_before
+    counts_after = counts_retention(order, after) or counts_before
     if not order.dry_run:
         is_done = (after, counts_after) == (before, counts_before) and not new_types
         request.require_version(revision, "the settings", is_done=is_done)
@@ -122,11 +122,10 @@ def _given(order: NewSettings) -> dict[str, int]:
     return given
 
 
-def counts_retention(order: NewSettings, settings: Settings, level: int) -> int:
+def counts_retention(order: NewSettings, settings: Settings) -> int:
     """0 if the order has none."""
     if order.counts_retention is None:
         return 0
-    levels.require(level, "a retention of counts", 6)
     if not settings.retention_ms <= (given := parse_duration(order.counts_retention, "counts_retention")) <= LONGEST_MS:
         raise Invalid(
             f"counts can't expire before their raw records, so counts_retention must lie between the retention of "

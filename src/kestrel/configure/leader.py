@@ -4,12 +4,10 @@ import asyncio
 import time
 from collections.abc import Sequence
 from functools import partial
-from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.billing.advertisers import with_live_counts
 from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.cluster import changes
@@ -42,7 +40,7 @@ class InForce(Struct, frozen=True):
     floor: int
     change: Change | None
     closed_until: int
-    counts_floor: Annotated[int | None, levels.Since(6)] = None
+    counts_floor: int | None = None
     """Where counts have a retention of their own."""
 
 
@@ -50,7 +48,7 @@ class InForce(Struct, frozen=True):
 class AskLoss(Struct, frozen=True):
     partition: int
     floor: int
-    counts_floor: Annotated[int | None, levels.Since(6)] = None
+    counts_floor: int | None = None
 
 
 @topic(0xBE430715)
@@ -94,7 +92,7 @@ async def restore_settings(view: ClusterView, network: Network, leaders: Leaders
     if newest := max(logged, key=lambda change: change.number, default=None):
         await _store_if_newer(view, newest)
     last, revision = await changes.read(view)
-    added = with_added(all_types(last), types, view.level)
+    added = with_added(all_types(last), types)
     if not {*added}.issubset(all_types(last)):
         last = last or Change(0, view.settings.lateness_ms, view.settings.retention_ms, 0)
         floor = max(last.floor, min(each.floor for each in standings))

@@ -8,7 +8,6 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster import changes
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import MEMBERS, Member
@@ -27,7 +26,6 @@ WAIT_S = 5.0
 _LOOK_EVERY_S = 0.02
 
 
-@levels.since(5)
 @topic(0x5D1C7A92)
 class AwaitTypes(Struct, frozen=True):
     """Answered once the node takes events of these types."""
@@ -57,10 +55,8 @@ async def _get(types: ClusterTypes, request: Request) -> Response:
     return json_response({"types": [*BUILT_IN_TYPES, *added]})
 
 
-def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[str, ...]:
+def with_added(known: Sequence[str], names: Sequence[str]) -> tuple[str, ...]:
     """The added types, once those names are among them. To name one again changes nothing."""
-    if names:
-        levels.require(level, "adding a type of event", 5)
     for name in names:
         if not TYPE_NAME.fullmatch(name):
             raise Invalid(

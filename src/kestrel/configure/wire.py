@@ -1,10 +1,7 @@
 """What `kestrel cluster set` and its endpoint say to each other."""
 
-from typing import Annotated
-
 from msgspec import UNSET, Struct, UnsetType
 
-from kestrel import levels
 from kestrel.http.tokens import Author
 
 SEARCH_S = 600.0
@@ -25,7 +22,7 @@ class NewSettings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 class Durations(Struct, frozen=True):
     lateness: str
     retention: str
-    counts_retention: Annotated[str | UnsetType, levels.Since(6)] = UNSET
+    counts_retention: str | UnsetType = UNSET
     """Unset while counts expire with the raw records."""
 
 
@@ -36,7 +33,7 @@ class Made(Struct, frozen=True, omit_defaults=True):
     by: Author | None
     before: Durations
     after: Durations
-    added_types: Annotated[list[str], levels.Since(5)] = []
+    added_types: list[str] = []
 
 
 class Loss(Struct, frozen=True):

@@ -269,7 +269,7 @@ class Control:
                 log.warning("can't report to the coordinator: %s", error)
             return None
         self._missed = 0
-        self._hear_of_store(others_have_it=self._view.level >= 6 and not reply.lacks_store)  # Older ones don't say.
+        self._hear_of_store(others_have_it=not reply.lacks_store)
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         self._view.learn_rotations(reply.rotations)

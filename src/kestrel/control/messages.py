@@ -1,10 +1,9 @@
 """What nodes and the coordinator say to each other."""
 
-from typing import Annotated, Literal
+from typing import Literal
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster.records import Member, Rotations
 from kestrel.cluster.reports import NodeReport
 from kestrel.topics import topic
@@ -25,23 +24,22 @@ class CheckIn(Struct, frozen=True, gc=False):
     """A digest of the tokens that it knows to be revoked. They spread this way too, in case the store fails first."""
     revoked: frozenset[str] = frozenset()
     """Those that the coordinator's last answer lacked."""
-    is_cut_from_store: Annotated[bool, levels.Since(6)] = False
+    is_cut_from_store: bool = False
     """It has lacked the metadata store for a while, and the coordinator has not."""
-    unreached: Annotated[tuple[str, ...], levels.Since(6)] = ()
+    unreached: tuple[str, ...] = ()
     """The nodes that follow a log with it, and have not answered it for a while."""
-    rotations: Annotated[Rotations | None, levels.Since(6)] = None
+    rotations: Rotations | None = None
 
 
 class CheckedIn(Struct, frozen=True, gc=False):
     next_in_s: float
     revoked: frozenset[str] | None = None
     """All that the coordinator knows of, if the digests differ."""
-    lacks_store: Annotated[bool, levels.Since(6)] = False
-    """It has been unable to use the metadata store for a while. Sent at any level, since earlier releases ignore it."""
-    rotations: Annotated[Rotations | None, levels.Since(6)] = None
+    lacks_store: bool = False
+    """It has been unable to use the metadata store for a while."""
+    rotations: Rotations | None = None
 
 
-@levels.since(6)
 @topic(0x4C92B7E5)
 class Relayed(Struct, frozen=True):
     """From a replica that can't reach the coordinator, through another. Only status goes by it."""
@@ -49,13 +47,11 @@ class Relayed(Struct, frozen=True):
     check_in: CheckIn
 
 
-@levels.since(6)
 @topic(0xA7D3581F)
 class AskCoordinatorsCheckIn(Struct, frozen=True):
     """Answered by any node that can reach the coordinator, with that node's `CheckIn`."""
 
 
-@levels.since(6)
 @topic(0x3F8A61C4)
 class AskTenure(Struct, frozen=True):
     """Answered by any node with the newest `CoordinatorTerm` that it knows."""
@@ -66,7 +62,6 @@ class AskCheckIn(Struct, frozen=True):
     """Answered by any node with a `CheckIn`. Status uses it while there is no coordinator."""
 
 
-@levels.since(6)
 @topic(0x82F5C36A)
 class TryStore(Struct, frozen=True):
     """Answered by any node with why it can't write to the metadata store just now. Empty if it can."""

@@ -7,7 +7,6 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import levels
 from kestrel.cluster.layouts import WISHES, CheckSpreading, Wish
 from kestrel.control.host import Host
 from kestrel.counting.decode import partition_of
@@ -30,12 +29,11 @@ def install(node: Host) -> None:
 async def _spread(node: Host, request: Request) -> Response:
     order, view = request.json(SpreadOrder), node.view
     partition = partition_of(check_name(order.advertiser, "advertiser"), view.settings.partitions)
-    levels.require(view.level, "spreading a partition", 5)
     if order.over == "auto":
         wish = Wish(len(view.layout(partition).stripes))
     else:
         wish = Wish(order.over if order.over > 1 else 0, by_operator=True)
-    if wish.by_operator and wish.stripes and view.level >= 6:
+    if wish.by_operator and wish.stripes:
         with contextlib.suppress(Unavailable):  # The order then stands, and status shows what holds it up.
             await node.leaders.call(partition, CheckSpreading(partition), bool)
     key = f"{WISHES}{partition}"

@@ -151,8 +151,6 @@ class Spreader:
     def wishes(self, hosts: Sequence[Host], now: float) -> dict[int, Wish]:
         """New numbers of stripes, for the partitions whose number no operator has chosen."""
         view, records, changes = self._view, self._roster.records, {}
-        if view.level < 5:
-            return {}
         fit = [records[host.name].report for host in hosts if not host.retired and host.condition <= Condition.SUSPECT]
         refused = Counter[int]()
         for record in records.values():

@@ -4,7 +4,7 @@ At most `LISTED` problems and nodes are listed: causes before symptoms, and othe
 `?nodes=all` lists every node.
 """
 
-from typing import Annotated, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -74,9 +74,9 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     """The IANA version of its time zones, if it has reported."""
     secrets: tuple[str, ...]
     """The fingerprints of those that it accepts, the one in force first."""
-    release: Annotated[str, levels.Since(5)] = ""
+    release: str = ""
     """The one that it runs, or last ran."""
-    level: Annotated[int, levels.Since(5)] = 0
+    level: int = 0
     """The one that it has reached. 0 if it is not reporting."""
 
 
@@ -115,11 +115,11 @@ class PartitionStatus(Struct, frozen=True, kw_only=True):
     bucket: Offload
     missing_copies: int
     epoch: int
-    logs: Annotated[int, levels.Since(5)] = 1
+    logs: int = 1
     """How many take its impressions."""
-    stripes: Annotated[tuple[StripeStatus, ...], levels.Since(5)] = ()
+    stripes: tuple[StripeStatus, ...] = ()
     """Those logs, if it is spread. Its `events_per_s` and `missing_copies` include theirs."""
-    retiring: Annotated[tuple[StripeStatus, ...], levels.Since(6)] = ()
+    retiring: tuple[StripeStatus, ...] = ()
     """Earlier stripes, which it needs until their events are archived."""
 
 
@@ -143,7 +143,7 @@ class Status(Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     settings: dict[str, int]
     """`partitions`, `lateness_ms`, `ahead_ms`, `dedup_window_ms` and `retention_ms`."""
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    level: int = levels.OLDEST
 
     def logs(self) -> dict[int, PartitionStatus | StripeStatus]:
         """The partitions and their stripes, by number."""

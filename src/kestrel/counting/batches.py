@@ -24,7 +24,7 @@ _HEADER = struct.Struct("<BIIII")  # version, records, their size as rows, plain
 _TYPES = 0x21
 """In place of the version: no batch, but the types of the next one's records. Only added types need that."""
 _EXTRAS = 0x22
-"""Likewise: values of the next batch's column `extra`. It comes after any types, and needs level 6."""
+"""Likewise: values of the next batch's column `extra`. It comes after any types."""
 _SAMPLE_BYTES, _SAMPLED_FROM_BYTES, _WORTHWHILE = 16 << 10, 128 << 10, 0.85
 
 

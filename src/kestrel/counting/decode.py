@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.counting import _native
 from kestrel.counting.batches import TEXT_FIELDS, frame, frame_extras, frame_types, scan_rows
 from kestrel.counting.columns import Columns
@@ -92,11 +92,9 @@ class Router:
         self,
         partitions: int,
         added_types: Callable[[], Sequence[str]] = tuple,
-        level: Callable[[], int] = lambda: levels.OLDEST,
     ) -> None:
         """`added_types` is asked before each body, and should return the same object for as long as they hold."""
         self._added_types, self._added = added_types, list[str]()
-        self._level = level
         self._unspread = Logs(partitions, {})
         self._admitted: Sequence[str] = ()
         self._router = _native.Router(
@@ -143,8 +141,7 @@ class Router:
         """
         logs = logs or self._unspread
         by_index = {logs.indexes[log]: size for log, size in (first_bytes or {}).items() if log in logs.indexes}
-        apart = frame_extras if self._level() >= 6 else None
-        chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts, apart)
+        chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts, frame_extras)
         for index, body, plain, size, count, earliest, latest, places, types, extras in packed:
             rows = extras + frame(body, plain, count, size)
             if self._added:

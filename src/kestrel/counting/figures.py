@@ -2,11 +2,10 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import starmap
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 from msgspec import UNSET, Struct, UnsetType
 
-from kestrel import levels
 from kestrel.counting.spaces import LIMB_BITS, Counts, Part, Space
 
 Name = TypeVar("Name")
@@ -55,7 +54,7 @@ class Tally(Struct, frozen=True, gc=False):
     clicks: int = 0
     invalid_impressions: int = 0
     invalid_clicks: int = 0
-    types: Annotated[dict[str, TypeTally] | UnsetType, levels.Since(5)] = UNSET
+    types: dict[str, TypeTally] | UnsetType = UNSET
     """Each added or summed type that has events."""
 
     @property

@@ -38,7 +38,7 @@ ATTEMPTS = 50
 
 async def create(node: Host, request: Request) -> Response:
     by, edited, edited_from = await author_of(node.view, request), None, list[int]()
-    digest = repeats.digest_of(request, node.view.level)
+    digest = repeats.digest_of(request)
     for _ in range(ATTEMPTS):
         _, turn = await node.view.read(orders.TURN)
         earlier = await all_orders(node.view)
@@ -103,7 +103,7 @@ async def _admit(node: Host, new: NewEpoch, earlier: list[Order]) -> list[Beginn
     """Raises unless the order can be taken now. Returns where each partition's epochs began, if it needs that."""
     if (named := new.measures.apply(Epoch(0))).has_measures():
         change, _ = await changes.read(node.view)
-        check_measures(named.sums, named.views, all_types(change), node.view.level)
+        check_measures(named.sums, named.views, all_types(change))
     if new.start is not None:
         await _require_in_reach(node, new.start)
     if new.start is not None or new.undo is not None:

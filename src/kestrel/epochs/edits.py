@@ -1,12 +1,11 @@
 """What an order changes in each minute's own rules, in the form in which it is stored. Pure."""
 
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 from msgspec import Struct, json
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from kestrel import levels
 from kestrel.counting.epoch import Epoch, StoredList, Sums, Views
 
 T = TypeVar("T")
@@ -39,12 +38,12 @@ class Edit(Struct, frozen=True):
     lists: dict[str, dict[str, BlockList]] = {}
     """By rule, and then by the fingerprint of the list that each replaces."""
     definition: int | None = None
-    sums: Annotated[Sums | None, levels.Since(5)] = None
-    views: Annotated[Views | None, levels.Since(5)] = None
-    whole: Annotated[Epoch | None, levels.Since(5)] = None
+    sums: Sums | None = None
+    views: Views | None = None
+    whole: Epoch | None = None
     """Rules and a definition that replace each minute's. Only its sums and views then stay its own."""
-    edit_sums: Annotated[dict[str, str | None], levels.Since(5)] = {}
-    edit_views: Annotated[dict[str, tuple[str, ...] | None], levels.Since(5)] = {}
+    edit_sums: dict[str, str | None] = {}
+    edit_views: dict[str, tuple[str, ...] | None] = {}
     """Each sets one by its name, or ends it with None."""
 
     def measured(self, epoch: Epoch, kept: Epoch) -> Epoch:

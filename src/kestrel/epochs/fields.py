@@ -11,12 +11,9 @@ from typing import NoReturn, TypeVar
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster.records import SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
-from kestrel.epochs.progress import AskBeginnings
-from kestrel.epochs.undo import Beginnings
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
@@ -28,10 +25,8 @@ V = TypeVar("V")
 ASK_S = 2.0
 REST_S = 10.0
 """After the store or a peer has failed to answer. A pipe asks for each part, and must not crawl in an outage."""
-_LEADERS_ASKED = 6
 
 
-@levels.since(6)
 @topic(0x93D47E1B)
 class AskFields(Struct, frozen=True):
     pass
@@ -80,10 +75,7 @@ class Answers:
     async def get(self, request: Request) -> Response:
         """A gateway that is behind, or can't tell, gives the answer of the best informed node."""
         view, turn, known = self._node.view, await self._stored_turn(), await self.own(AskFields())
-        if view.level < 6:
-            if turn is None and not await self._knows_leaders_epochs():
-                self._refuse()
-        elif turn is None or known.turn < turn:
+        if turn is None or known.turn < turn:
             groups = [route.nodes for route in view.routes.values()]
             others = await self._replies({name for group in groups for name in group}, self._ask)
             # A log's replicas are on different machines, so its own machine's other nodes are not enough.
@@ -105,18 +97,6 @@ class Answers:
                     return (await asyncio.wait_for(self._node.view.read(orders.TURN), ASK_S))[1]
                 self._read_at = time.monotonic() + REST_S
         return None
-
-    async def _knows_leaders_epochs(self) -> bool:
-        """Earlier releases don't tell their fields, but their leaders name the epochs in force."""
-        node = self._node
-
-        async def last_epoch(partition: int) -> int:
-            known = await node.leaders.call(partition, AskBeginnings(partition), Beginnings, ASK_S)
-            return max([*known.enforced, *known.first_minutes])
-
-        replies = await self._replies(range(min(_LEADERS_ASKED, node.view.settings.partitions)), last_epoch)
-        last = max(replies.values(), default=0)
-        return last == orders.FIRST.epoch.number or orders.known(node.view, last) is not None
 
     async def _ask(self, name: str) -> KnownFields:
         return await self._node.network.call(name, AskFields(), KnownFields, ASK_S)

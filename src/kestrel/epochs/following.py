@@ -8,7 +8,6 @@ from __future__ import annotations
 import asyncio
 
 import pyarrow as pa
-from msgspec.structs import replace
 
 from kestrel.archive.comparable import comparable_tables
 from kestrel.changes.emptied import list_emptied
@@ -143,7 +142,7 @@ class ReplayFollower:
     async def follow_beside(self, node: beside_replay.Host, partition: Partition) -> bool:
         """A duty of its own, since a replay's round may take hours."""
         replay = partition.timeline.replay
-        if replay is None or replay.catches_up or partition.timeline.level < 6:
+        if replay is None or replay.catches_up:
             return False
         owed = await self.owed_catch_up(node, partition, other_than=replay.epoch.number)
         if owed is None or owed.replay_from is None:
@@ -168,7 +167,7 @@ class ReplayFollower:
 
 
 def _is_taking_up_rules(node: Host, partition: Partition) -> bool:
-    """Those may then owe a recount, which before level 6 would wait behind a staged replay."""
+    """Those may then owe a recount."""
     is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
     return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
 
@@ -233,7 +232,6 @@ async def _switch(node: Host, partition: Partition, replay: Replay, has_notice: 
                 seen = {block.name for block in view[0]}
                 later = [block for block in later if block.name not in seen]
                 restated = await node.workers.run("step", restate_with_later, totals, later, *view[1:])
-                restated = restated if timeline.level >= 6 else replace(restated, types={})
                 changed = tuple(restated.counts) if has_notice else ()
                 return await partition.propose(Switch(number, changed, restated, needs_lists=True))
     finally:

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.counting.epoch import Epoch, Sums, Views
 from kestrel.counting.text import utf8
 from kestrel.epochs.edits import Edit
@@ -16,10 +16,8 @@ _NOT_IN_VIEWS = ("id", "time", "user", "ip", "user_agent")
 _NOT_SUMMED = (*_NOT_IN_VIEWS, "type", "advertiser", "campaign", "publisher", "server")
 
 
-def check_measures(sums: Sums, views: Views, types: Sequence[str], level: int) -> None:
+def check_measures(sums: Sums, views: Views, types: Sequence[str]) -> None:
     """`types` are all those of the cluster."""
-    if sums or views:
-        levels.require(level, "a sum or a view", 5)
     for name, field in sums.items():
         if name not in types:
             raise Invalid(

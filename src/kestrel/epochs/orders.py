@@ -4,13 +4,13 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.cluster.records import SHARED
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs.edits import Edit, with_measures
@@ -81,7 +81,7 @@ class Order(Struct, frozen=True, gc=False):
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
     expired: bool = False
     """Only its number and `based_on` are left. It reads as cancelled."""
-    request: Annotated[str, levels.Since(5)] = ""
+    request: str = ""
     """The digest by which `repeats` knows another copy of the request that made it."""
 
     @property

@@ -134,12 +134,7 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
 def _catch_up_obstacle(partition: Partition) -> str:
     if (replay := partition.timeline.replay) is None or replay.catches_up:
         return ""
-    if partition.timeline.level >= 6:
-        return partition.trouble.get(beside_replay.DUTY, "")
-    return (
-        "it is in force, and recounts the windows that closed during its activation once the replay of epoch "
-        f"{replay.epoch.number} has ended, or after `kestrel cluster finish-upgrade`"
-    )
+    return partition.trouble.get(beside_replay.DUTY, "")
 
 
 def _progress_of(partition: Partition, number: int, replays: bool, activated: bool) -> Progress:

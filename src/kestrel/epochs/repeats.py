@@ -7,16 +7,14 @@ from collections.abc import Sequence
 
 from xxhash import xxh3_128
 
-from kestrel import levels
 from kestrel.epochs.orders import Order
 from kestrel.http.messages import Request
 
 
-def digest_of(request: Request, level: int) -> str:
+def digest_of(request: Request) -> str:
     """What all copies of the request share, or nothing if it has no key. Orders store this: never change it."""
     if not (key := request.headers.get("idempotency-key")):
         return ""
-    levels.require(level, "the header Idempotency-Key", 5)
     digest = xxh3_128(f"{key}\n".encode())
     digest.update(request.body)
     return digest.hexdigest()

@@ -9,7 +9,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.counting.definition import supports_all
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.identities import own_ranges
@@ -29,7 +28,6 @@ WORTHWHILE_BYTES = 4 * MIB
 TIMEOUT_S = 40.0
 
 
-@levels.since(6)
 @topic(0x6E0B52A9)
 class CountShare(Struct, frozen=True):
     settings: Settings
@@ -59,7 +57,7 @@ async def count_at_holders(
     """The shares that are left out are for the task itself to read. It also meets and reports any lasting error."""
     after, through, start, end = scope
     # Giving up a custom rule exempts the records of all shares, and an identity may join any two ids.
-    if node.view.level < 6 or epoch.needs_screening() or own_ranges([(0, epoch)], start, end):
+    if epoch.needs_screening() or own_ranges([(0, epoch)], start, end):
         return []
     read: dict[Share, list[FileRef]] = defaultdict(list)
     for file in files:

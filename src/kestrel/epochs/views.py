@@ -6,7 +6,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.epochs.host import Host
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
@@ -18,7 +17,6 @@ from kestrel.times import format_minute
 from kestrel.topics import topic
 
 
-@levels.since(6)
 @topic(0x3B7E51C4)
 class AskViews(Struct, frozen=True):
     partition: int
@@ -36,7 +34,6 @@ def install(node: Host) -> None:
 
 async def _get(node: Host, request: Request) -> Response:
     partition = partition_of(request.advertiser, node.view.settings.partitions)
-    levels.require(node.view.level, "listing views", 6)
     found = (await node.leaders.call(partition, AskViews(partition), Views)).stretches
     return json_response({"views": [*map(_describe, found)]})
 

@@ -67,20 +67,15 @@ class Sum:
     def restore(cls, exported: bytes, level: int) -> Sum:
         if not exported:
             return cls()
-        if level < 6:
+        if level < 6:  # Those checkpoints hold one packed table.
             return cls([Piece.of(packing.unpack(exported))])
         return cls(msgspec.msgpack.decode(exported, type=list[Piece] | None))
 
-    def export(self, level: int) -> bytes:
-        """For a checkpoint. Below level 6, that has one packed table."""
-        if level >= 6 and (self.is_missing or self._bytes() > CHECKPOINT_BYTES):
+    def export(self) -> bytes:
+        """For a checkpoint."""
+        if self.is_missing or self._bytes() > CHECKPOINT_BYTES:
             return msgspec.msgpack.encode(None)
-        if level >= 6:
-            return msgspec.msgpack.encode(pieces) if (pieces := self.whole()) else b""
-        total = Counter()
-        for piece in self.whole():
-            total.load(piece.rows())
-        return packing.export(total)
+        return msgspec.msgpack.encode(pieces) if (pieces := self.whole()) else b""
 
     @property
     def needs_merging(self) -> bool:
@@ -164,7 +159,7 @@ class StripedCounts:
         self._replace_needless()
 
     def export(self) -> tuple[bytes, bytes]:
-        return self.current.export(self._timeline.level), self.pending.export(self._timeline.level)
+        return self.current.export(), self.pending.export()
 
     def of(self, is_pending: bool) -> Sum:
         return self.pending if is_pending else self.current

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import Conflict, Unconfirmed, Unreachable
 from kestrel.net.rpc import Network
 from kestrel.storage.copies import PARTIAL, Copies
@@ -21,7 +20,6 @@ from kestrel.topics import topic
 _ASK_S = 5.0
 
 
-@levels.since(6)
 @topic(0x4C1B93D7)
 class AskUnfinished(Struct, frozen=True):
     """Answered with their sizes, by path."""

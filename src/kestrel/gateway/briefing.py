@@ -57,7 +57,7 @@ class Briefing(Struct, frozen=True):
     has_old_secrets: bool = False
     """The node has had no time to look for a newer one."""
     with_metrics: bool = False
-    level: int = levels.OLDEST
+    level: int = levels.PREVIOUS
     strain: float = 0.0
 
 

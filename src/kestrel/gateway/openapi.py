@@ -27,7 +27,6 @@ from kestrel.gateway.shapes import (
 )
 from kestrel.http.api import Access, Endpoint
 from kestrel.http.messages import EVENT_STREAM, JSON, NDJSON, PROBLEM
-from kestrel.previous import RETIRED
 
 
 @dataclass(frozen=True)
@@ -366,16 +365,15 @@ OPERATIONS = {
     "GET /admin": Operation("Open the page for admins", TEXT, media_type="text/html"),
     "GET /static/{folder}/{name}": Operation("Read a file of those pages", {}, media_type="*/*"),
 }
-QUERY_NAMES = {name: {*operation.required, *operation.optional} for name, operation in OPERATIONS.items()} | RETIRED
+QUERY_NAMES = {name: {*operation.required, *operation.optional} for name, operation in OPERATIONS.items()}
 """Any other query parameter is refused."""
 
 
 def describe(endpoints: Iterable[Endpoint]) -> Schema:
     paths: dict[str, Schema] = {}
     for endpoint in endpoints:
-        if (name := f"{endpoint.method} {endpoint.path}") not in RETIRED:
-            operation = OPERATIONS.get(name, Operation("", {}))
-            paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
+        operation = OPERATIONS.get(f"{endpoint.method} {endpoint.path}", Operation("", {}))
+        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
     paths["/v1/counts"]["get"]["responses"]["200"]["content"]["text/csv"] = {"schema": TEXT}
     paths["/v1/counts"]["get"]["responses"]["304"] = {
         "description": "The windows of a poll still match `If-None-Match`."

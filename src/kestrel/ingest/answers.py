@@ -47,7 +47,7 @@ class Context(NamedTuple):
     logs: Callable[[], Logs | None] = lambda: None
     take_refused: Callable[[PartitionBatch, Result], bool] = lambda batch, result: False
     """Says whether the batch has met a resize, and goes on to other logs."""
-    level: Callable[[], int] = lambda: levels.OLDEST
+    level: Callable[[], int] = lambda: levels.PREVIOUS
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
     read_types: Callable[[], TypesRead] = already
     cluster: str = ""

@@ -85,7 +85,7 @@ class Ingest:
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
         self._runnable_s, self._waited_s, self._trip_s = runnable_s, waited_s, trip_s
         self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
-        self._router = Router(context.settings.partitions, context.added_types, context.level)
+        self._router = Router(context.settings.partitions, context.added_types)
         self.bulk, self._large = Bulk(), LargeBodies(context, self)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
         self._behind_large: dict[int, deque[tuple[Exchange, bytes]]] = {}

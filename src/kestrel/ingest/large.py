@@ -203,7 +203,7 @@ class LargeBodies:
         if coding:
             for piece in inflate(body, coding, limits.BODY_BYTES_UNZIPPED):
                 content += piece
-        router = Router(self._context.settings.partitions, self._context.added_types, self._context.level)
+        router = Router(self._context.settings.partitions, self._context.added_types)
         events, invalid = router.add(content if coding else body, document)
         text = bytes((content if coding else body)[:SEARCHED_BYTES]) if invalid else b""
         return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES, logs=self._context.logs()), text

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster import changes
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import KestrelError
@@ -22,7 +21,6 @@ TypesRead = asyncio.Future[tuple[str, ...] | None]
 """The added types, or None if there may be more."""
 
 
-@levels.since(6)
 @topic(0x6B41E7D3)
 class AskTypes(Struct, frozen=True):
     """Answered by any node with `KnownTypes`."""

@@ -257,7 +257,7 @@ class Candidate:
         unknown_ms = self._latest_clock - max(self.log.last_time, witness.time)
         skip = min(LONGEST_SKIP, max(LEAST_SKIP, unknown_ms * POSITIONS_PER_S // 1000))
         reach, earlier = max(end, self.replica.checkpoint_reach), route.loss.accepted_term if route.loss else 0
-        resumed = route.loss.accepted_resume if route.loss and self.replica.level >= 6 else 0
+        resumed = route.loss.accepted_resume if route.loss else 0
         return Loss(route.term + 1, end, reach, used + skip, ordered, earlier, resumed)
 
     def _voters(self, whole: bool) -> tuple[Voter, ...]:
@@ -275,7 +275,5 @@ class Candidate:
 
     def _vacancy(self, node: str) -> Voter:
         route = self.replica.route
-        if self.replica.level < 6:
-            return Voter(node)
         earlier = next((voter.left for voter in route.voters if voter.node == node), None)
         return Voter(node, left=earlier or (route.term, self.log.last))

@@ -1,11 +1,9 @@
 """What replicas say to each other, and ask of the metadata store."""
 
 from enum import IntEnum
-from typing import Annotated
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.logtime import Face
 from kestrel.log.route import Route
@@ -48,7 +46,7 @@ class Append(_Message, frozen=True):
     """How far the leader has heard that the receiver has synced."""
     clock_warning_ms: int = 0
     """The leader's `Watch.warning_ms`."""
-    grace_s: Annotated[float, levels.Since(6)] = 0.0
+    grace_s: float = 0.0
     """The leader is short of CPU, so its next heartbeat may be this much later than usual."""
 
     @property
@@ -98,13 +96,12 @@ class Fenced(_Message, frozen=True):
     """Its last write was cut off. That was most likely never synced, but damage after a power cut looks the same."""
     has_remnant: bool = False
     """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
-    # The last two are sent at any level. Release 0.4.0 ignores them, and so waits in more cases.
-    acknowledged: Annotated[int | None, levels.Since(5)] = None
+    acknowledged: int | None = None
     """Its machine remembers that the voter's run has ended, and acknowledged no more than this in the route's term."""
-    last_time: Annotated[int, levels.Since(5)] = 0
+    last_time: int = 0
     """Its `Replica.vouched_time`, for status."""
-    committed: Annotated[int, levels.Since(6)] = 0
-    """Its machine remembers that the log was committed this far. Sent at any level, since 0.5.0 ignores it."""
+    committed: int = 0
+    """Its machine remembers that the log was committed this far."""
 
 
 class Pull(_Message, frozen=True):

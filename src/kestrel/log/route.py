@@ -1,10 +1,6 @@
 """Who holds a partition, and how far its log has come. These records live in the metadata store."""
 
-from typing import Annotated
-
 from msgspec import Struct, field
-
-from kestrel import levels
 
 COPIES = 3
 
@@ -15,7 +11,7 @@ class Voter(Struct, frozen=True):
     """The one run of the replica whose acknowledgements count. Empty until a run is promoted."""
     floor: int = 0
     """What the replica had synced when it was promoted. A disk with less has gone back."""
-    left: Annotated[tuple[int, int] | None, levels.Since(6)] = None
+    left: tuple[int, int] | None = None
     """Of a vacancy: the last term before it, and where that ended. Its machine can't have voted for a later commit."""
 
 
@@ -34,8 +30,8 @@ class Loss(Struct, frozen=True):
     """An operator accepted a loss. Otherwise nothing seemed to be missing, and the skip is a precaution."""
     earlier_accepted: int = 0
     """The `accepted_term` of the loss before it."""
-    earlier_resume: Annotated[int, levels.Since(6)] = 0
-    """The `accepted_resume` of the loss before it. 0 below level 6."""
+    earlier_resume: int = 0
+    """The `accepted_resume` of the loss before it. 0 if it was recorded below level 6."""
 
     @property
     def accepted_term(self) -> int:

@@ -2,7 +2,7 @@
 a restored cluster, and a copy of one, keep it.
 """
 
-from typing import Annotated, Protocol
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -16,7 +16,7 @@ class Origin(Struct, frozen=True):
     node: str = ""
     address: str = ""
     run: str = ""
-    level: Annotated[int, levels.Since(5)] = levels.OLDEST
+    level: int = levels.OLDEST
     """The highest that it knows."""
 
 

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import Unavailable
 from kestrel.net.rpc import Network
 from kestrel.topics import topic
@@ -15,14 +14,12 @@ PIECE_TIMEOUT_S = 10.0
 FORGET_AFTER_S = 2 * PIECE_TIMEOUT_S
 
 
-@levels.since(6)
 class Parcel(Struct, frozen=True):
     node: str
     ticket: str
     pieces: int
 
 
-@levels.since(6)
 @topic(0x6B1D94E7)
 class AskPiece(Struct, frozen=True):
     ticket: str

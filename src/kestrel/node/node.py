@@ -14,6 +14,7 @@ import numpy.ma  # noqa: F401  # Arrow would import it while applying an entry, 
 from kestrel import dashboard, levels, limits, resources
 from kestrel.archive.lists import read_list
 from kestrel.audit import endpoint as audit
+from kestrel.audit import rawlog
 from kestrel.audit.spotcheck import SpotChecks
 from kestrel.backup import service as backup
 from kestrel.billing import advertisers, filing
@@ -59,7 +60,6 @@ from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
 from kestrel.partition.scrub import scrub_logs
-from kestrel.previous import endpoints as previous
 from kestrel.python import Threads
 from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
@@ -130,7 +130,7 @@ class Node:
             self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.search
         )
         self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "audit"))
-        for area in source, direct, publish, previous, audit, advertisers, sources, books, configure, configuring:
+        for area in source, direct, publish, rawlog, audit, advertisers, sources, books, configure, configuring:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
@@ -230,7 +230,7 @@ class Node:
             "enrolment": self.files.holdings.enrolment.run,
             "care of files": self.files.run,
             "log scrub": partial(scrub_logs, self),
-            "emptying old log files": partial(Carrier(self.wal).run, lambda: self.view.level),
+            "emptying old log files": Carrier(self.wal).run,
             ending.DUTY: partial(ending.run, self, self._troubles),
             "filing invoices": partial(filing.run, self),
             "sampling": self._spot_checks.run,

@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-import secrets
 from typing import TYPE_CHECKING
 
 from kestrel import levels
 from kestrel.cluster import identity
-from kestrel.timeline.records import Level
+from kestrel.timeline.effects.upgrades import level_record
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -32,5 +31,4 @@ async def log_level(node: Node, partition: Partition) -> bool:
     """A leader's duty."""
     if partition.timeline.level >= node.view.level:
         return False
-    salt = b"" if partition.timeline.settings.comparing_salt else secrets.token_bytes(16)
-    return await partition.propose(Level(node.view.level, salt))
+    return await partition.propose(level_record(partition.timeline, node.view.level))

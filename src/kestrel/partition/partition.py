@@ -11,7 +11,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from kestrel import limits, metrics
+from kestrel import levels, limits, metrics
 from kestrel.cluster import changes, layouts
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
@@ -40,7 +40,18 @@ from kestrel.partition.witness import Witnessing
 from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
-from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
+from kestrel.timeline.effects.upgrades import level_record
+from kestrel.timeline.records import (
+    Adopted,
+    Configure,
+    Cutover,
+    Expire,
+    Record,
+    Released,
+    Restore,
+    encode_record,
+    readable,
+)
 from kestrel.timeline.stripes import Barrier, Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
@@ -163,7 +174,7 @@ class Partition:
     def forgot_at(self) -> int:
         """A log time at or after the last accepted loss, also of a cluster that was backed up. 0 if there was none."""
         timeline = self.timeline
-        return (timeline.lost_at or timeline.time) if self.lost_until and timeline.level >= 6 else timeline.forgot_at
+        return (timeline.lost_at or timeline.time) if self.lost_until else timeline.forgot_at
 
     @property
     def has_unheard_survivors(self) -> bool:
@@ -379,7 +390,7 @@ class Partition:
         if self._warming and self._warming.done():
             self._warming = None
         # A fold that is warming up still needs the log that a checkpoint would drop.
-        if self.log.base < self.timeline.archived and not self._warming:
+        if self.log.base < self.timeline.archived and not self._warming and self.timeline.level >= levels.PREVIOUS:
             self._checkpoint(now)
         if now.monotonic >= self._review_due_at:
             self._review_due_at = now.monotonic + REVIEW_EVERY_S
@@ -388,8 +399,7 @@ class Partition:
         fitness_before, replica.fitness = replica.fitness, self._fitness(now)
         leader, replica.has_defect = replica.leader, now.monotonic < self._defect[1]
         if leader and not self._serving and self.fold and not leader.stalled and self._may_serve():
-            self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
-            self._served_through = replica.route.term, 0
+            self._serve(leader, now)
         if (senders := replica.watch.senders) and not self._hears_all_senders():
             senders.miss(now)
         if self._checks and leader:
@@ -446,6 +456,17 @@ class Partition:
     def _hears_all_senders(self) -> bool:
         """Only a leader that serves is sent events, and only rounds bring it the times of its stripes' events."""
         return self.leading and not (self.timeline.spread.stripes and self.rounds.are_stalled)
+
+    def _serve(self, leader: Leader, now: Now) -> None:
+        """A log of an older level gets one record first, which raises it. So nothing is ever written at that level."""
+        term = self.replica.route.term
+        if self.timeline.level < levels.PREVIOUS:
+            record = level_record(self.timeline, self.node.view.level)
+            self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
+            self.node.replication.wake(self)
+        else:
+            self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
+            self._served_through = term, 0
 
     def _may_serve(self) -> bool:
         """A leader that stops serving forgets its records under way. So it waits for them, as a new one does."""

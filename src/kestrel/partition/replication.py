@@ -99,7 +99,7 @@ class Replication:
                 due, now = now.monotonic + pause_s, self.node.now()
                 metrics.LOOP_LAG_SECONDS.observe(lag_s := max(0.0, now.monotonic - due))
                 self.node.overload.observe(lag_s, now.monotonic)
-                grace_s = grace.observe(lag_s, now.monotonic) if self.node.view.level >= 6 else 0.0
+                grace_s = grace.observe(lag_s, now.monotonic)
                 for partition in self.partitions.values():
                     partition.replica.grace_s = grace_s
         finally:

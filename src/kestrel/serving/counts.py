@@ -52,7 +52,7 @@ class Counts(Struct, frozen=True):
     """Where `windows` goes on, if it is large."""
     tag: bytes = b""
     """Of all the windows, if a worker has worked it out."""
-    fields: Annotated[tuple[str, ...], levels.Since(5)] = ()
+    fields: tuple[str, ...] = ()
     """Those of the view."""
     is_unknown: Annotated[bool, levels.Since(7)] = False
     """The advertiser has neither rates nor counts."""

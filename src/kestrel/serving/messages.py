@@ -35,7 +35,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
     advertiser: str
     campaign: str | None = None
     top: tuple[str, ...] | None = None
-    view: Annotated[str, levels.Since(5)] = ""
+    view: str = ""
     """If set, it reads that view's rows in place of campaigns, and `top` holds keys as JSON."""
 
 

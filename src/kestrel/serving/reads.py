@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response, problem
@@ -108,7 +108,6 @@ class Reads:
             self.rounds.wake()
 
     async def counts(self, request: Request) -> Reply:
-        self._check_level(request)
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         answer = _Awaited()
         if (question := self.question(request, answer.delegate)) is None:
@@ -137,7 +136,6 @@ class Reads:
         return await self._sharing.run(key, in_turn, lambda: time.monotonic() > arrived + LAST_REFUSAL_S)
 
     async def stream(self, request: Request) -> Feed:
-        self._check_level(request)
         start = LAST_HOUR
         if "from" in request.query:
             start = request.minute("from")
@@ -164,11 +162,6 @@ class Reads:
             stream.close()
             raise
         return stream
-
-    def _check_level(self, request: Request) -> None:
-        """A leader of the previous level would ignore the view, and answer with campaigns."""
-        if "view" in request.query:
-            levels.require(self._host.view.level, "reading a view", 5)
 
     def _open(self, stream: Stream, advertiser: str, top: Top | None, arrived: float) -> None:
         if stream.closed:

@@ -6,12 +6,11 @@ import math
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 from operator import add
-from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 
-from kestrel import levels, limits, metrics
+from kestrel import limits, metrics
 from kestrel.counting.figures import Tally as Tally
 from kestrel.http import ages
 from kestrel.serving.table import Table
@@ -103,9 +102,9 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     """`Timeline.lost`: the positions between each pair belong to a history that this log does not continue."""
     replayed_through: int = 0
     """Every replay up to this epoch has switched here, or was cancelled."""
-    lag_ms: Annotated[int, levels.Since(5)] = 0
+    lag_ms: int = 0
     """How far a spread partition's gathering trails its log time."""
-    without_records: Annotated[int, levels.Since(6)] = 0
+    without_records: int = 0
     """For how many minutes from `floor` on the counts have outlasted their raw records."""
 
     @property

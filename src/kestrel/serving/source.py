@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster.leaders import RETRY_S
 from kestrel.errors import Invalid, KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.serving.host import Asker, Host
@@ -79,7 +78,6 @@ class Confirm(Struct, frozen=True):
     partition: int
 
 
-@levels.since(6)
 @topic(0x7C1E94A3)
 class Vouch(Struct, frozen=True):
     """A leader whose workers hang replies with its confirmed `Watermark`. Any other raises `Unavailable`."""
@@ -214,7 +212,7 @@ async def _ask_followers(node: Asker, read: Read, reply_type: type[T]) -> tuple[
     Also returns the leader's watermark, and an `uptime` from before that.
     """
     while True:
-        if not await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True) or node.view.level < 6:
+        if not await _until_leaderless(node, read.partition, PATIENCE_S, or_stalled=True):
             await asyncio.sleep(DOUBT_S)
             continue
         with contextlib.suppress(Unavailable, Overloaded):

@@ -6,11 +6,9 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Annotated
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.serving import source
 from kestrel.serving.host import Asker
@@ -34,7 +32,7 @@ class ChooseTop(source.Read, frozen=True):
     campaign: str | None
     start: int
     count: int
-    view: Annotated[str, levels.Since(5)] = ""
+    view: str = ""
 
 
 class Chosen(Struct, frozen=True):

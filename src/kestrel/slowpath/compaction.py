@@ -5,13 +5,11 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from pathlib import Path
-from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive import index
 from kestrel.archive.block import COMBINE, Kind, read_pages, spaces_in, write_block
 from kestrel.archive.layout import BAND_ROWS, write_archive
@@ -97,8 +95,8 @@ class Job(Struct, frozen=True):
     """Nothing outside these minutes will be read again."""
     salt: bytes = b""
     """Of the archives' keys."""
-    position: Annotated[int, levels.Since(6)] = 0
-    """Where the log stood when it listed these archives. 0 below level 6."""
+    position: int = 0
+    """Where the log stood when it listed these archives."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -161,7 +159,7 @@ def _merge_staged(timeline: Timeline, staged: list[FileRef]) -> Job | None:
 
 def _joins_by_keeper(timeline: Timeline) -> dict[int | None, Job]:
     """Only archives that have yet to move away are joined, so their keeper has them at hand. The oldest go first."""
-    if len(timeline.files) <= MANY_FILES or timeline.level < 6:
+    if len(timeline.files) <= MANY_FILES:
         return {}
     aged, overdue = (timeline.settings.dedup_start(timeline.exact_until) - each for each in JOINED_AFTER_MINUTES)
     alike = defaultdict(list)
@@ -209,8 +207,7 @@ def _merge_alike(timeline: Timeline, archives: list[FileRef]) -> Job | None:
 def _with_indexes(timeline: Timeline, archives: list[FileRef]) -> Job:
     indexes = [timeline.files[index.index_name(file.name)] for file in archives]
     start = timeline.settings.dedup_start(timeline.floor)
-    position = timeline.position if timeline.level >= 6 else 0
-    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, position)
+    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, timeline.position)
 
 
 def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:

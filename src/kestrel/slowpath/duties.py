@@ -55,7 +55,6 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             files=(),
             entries=partition.log.locate(bounds.after, bounds.through),
             ends_era=bounds.through == timeline.spread.archiving.until,
-            linear_digest=timeline.level >= 6,
         ).with_files(timeline)
         try:
             cutover = await _archive(node, partition, job, patience, unpublished)
@@ -114,7 +113,6 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
     incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in absent)
     if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.full:
         sealing = Sealing(partition.number, after, timeline.archived, since, until, timeline.exact_until, job.schedule)
-        sealing = replace(sealing, packs_views=timeline.level >= 6)
         if run := await node.workers.run("step", seal_ids, sealing):
             await partition.propose(Sealed(replace(run, file=replace(run.file, holders=partition.replica.route.nodes))))
         await seal_parts(node, partition, sealing)

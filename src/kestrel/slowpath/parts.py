@@ -11,13 +11,12 @@ from collections.abc import Awaitable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain
-from typing import Annotated, TypeVar
+from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive import packing
 from kestrel.cluster import layouts
 from kestrel.counting.epoch import Epoch, Schedule
@@ -59,7 +58,6 @@ _AMENDED_RUNS = 64
 """For each advertiser. With more, its one range in `Cutover.amended` has to do."""
 
 
-@levels.since(5)
 @topic(0x5D1E7A30)
 class RunPart(Struct, frozen=True):
     step: Step
@@ -75,7 +73,6 @@ class PartDone(Struct, frozen=True):
     failure: Failure | None = None
 
 
-@levels.since(5)
 @topic(0x9B42C6E1)
 class CountShares(Struct, frozen=True):
     """Counts the archives of some shares. The other files only show which of their records are duplicates."""
@@ -87,16 +84,16 @@ class CountShares(Struct, frozen=True):
     start: int
     end: int
     through: int
-    in_pieces: Annotated[bool, levels.Since(6)] = False
+    in_pieces: bool = True
+    """Only for stripes that run 0.6.0."""
 
 
 class Counted(Struct, frozen=True):
     counts: bytes = b""
     failure: Failure | None = None
-    more: Annotated[Parcel | None, levels.Since(6)] = None
+    more: Parcel | None = None
 
 
-@levels.since(5)
 @topic(0x27F0B9D4)
 class SealPart(Struct, frozen=True):
     sealing: Sealing
@@ -209,7 +206,6 @@ async def count_striped(
     async def count(keeper: int | None, shares: list[Share]) -> list[bytes]:
         own = [file for file in files if joins_any_ids or any(overlap(file.share, each) for each in shares)]
         request = CountShares(timeline.settings, own, shares, between(schedule, start, end), start, end, through)
-        request = replace(request, in_pieces=timeline.level >= 6)
         reply, more = await ask(keeper, request)
         if reply.failure:
             raise reply.failure.error()
@@ -328,7 +324,7 @@ def count_shares(store: FileStore, job: CountShares) -> list[bytes]:
     """Stripes take no clicks, so no cap is left to apply."""
     scope = job.start, job.end, job.through, job.shares
     counts = subtotal_archive(store, job.settings, job.files, job.schedule, *scope).counts
-    tables = packing.slices(counts, PIECE_ROWS) if job.in_pieces and len(counts) > PIECE_ROWS else [counts]
+    tables = packing.slices(counts, PIECE_ROWS) if len(counts) > PIECE_ROWS else [counts]
     return [packing.pack(each) for each in tables if len(each)]
 
 

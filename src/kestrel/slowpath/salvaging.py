@@ -11,7 +11,6 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.index import index_name
 from kestrel.counting.shares import overlap
 from kestrel.errors import KestrelError
@@ -35,7 +34,6 @@ PAUSE_S = 2.0, 300.0
 _TIMEOUT_S, _SLOWEST_BYTES_PER_S = 60.0, MIB // 4
 
 
-@levels.since(6)
 @topic(0x5B8E27D4)
 class Carve(Struct, frozen=True):
     """The answer's files have their copies already."""
@@ -65,7 +63,7 @@ class Salvager:
     async def work(self, node: Host, partition: Partition) -> bool:
         """A duty."""
         timeline = partition.timeline
-        if not (timeline.absent and timeline.level >= 6):
+        if not timeline.absent:
             return False
         absent = (timeline.files.get(name) for name, each in timeline.absent.items() if not each.found)
         lost = [file for file in absent if file and file.kind == "archive"]

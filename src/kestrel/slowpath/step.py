@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -12,7 +12,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kestrel import levels
 from kestrel.archive import index, packing
 from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.archive.layout import write_archive
@@ -107,13 +106,13 @@ class Step(Struct, frozen=True):
     stretches: tuple[Placed, ...] = ()
     may_lack_events: bool = False
     """The stripe is broken, so its log may have lost some of the stretches' events."""
-    striped_counts: Annotated[tuple[bytes, ...], levels.Since(6)] = msgspec.field(default=(), name="counts_of_stripes")
+    striped_counts: tuple[bytes, ...] = msgspec.field(default=(), name="counts_of_stripes")
     """For the home: what stripes have archived in the windows that close."""
-    loaded: Annotated[Loaded, levels.Since(6)] = NOTHING
+    loaded: Loaded = NOTHING
     """Inherited ids that the fast path had, which spare a new fold their archives."""
-    ends_era: Annotated[bool, levels.Since(6)] = False
+    ends_era: bool = False
     """The next step will have stripes' parts."""
-    linear_digest: Annotated[bool, levels.Since(6)] = False
+    linear_digest: bool = True
 
     @property
     def may_defer(self) -> bool:
@@ -272,7 +271,8 @@ class Sealing(Struct, frozen=True):
     schedule: Schedule
     """The step's."""
     share: Share | None = None
-    packs_views: Annotated[bool, levels.Since(6)] = False
+    packs_views: bool = True
+    """Only for stripes that run 0.6.0."""
 
 
 def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
@@ -281,7 +281,7 @@ def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
         return None
     state.fold.forget(job.closed_until)
     scope = (job.after, job.through), range(job.since, job.until), max(job.closed_until, state.outdated_until)
-    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule, job.packs_views)) is None:
+    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule)) is None:
         release_freed_memory()  # A busy partition's next step would only fault the same pages in again.
     return run and replace(run, file=replace(run.file, share=job.share))
 

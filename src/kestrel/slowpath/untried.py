@@ -60,8 +60,6 @@ def at_fault(timeline: Timeline, error: DefinitionFailed) -> Found:
     """The batch's records, under each epoch that calls the code on them. No exact count changes by that."""
     reach = timeline.settings.dedup_minutes if error.rule.endswith(IDENTITY) else 0
     plugin = error.rule.removesuffix(IDENTITY).removesuffix(CAP)
-    if error.rule.endswith(CAP) and timeline.level < 5:
-        return []
     found: Found = []
     for position, minute, advertiser in error.records:
         own = Exemption(error.rule, position, position, minute - reach, minute + 1 + reach, advertiser)

@@ -2,12 +2,10 @@
 
 import asyncio
 from functools import partial
-from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
@@ -26,17 +24,15 @@ PLAN_EVERY_S = 2.0
 SLOWEST_BYTES_PER_S = MIB
 
 
-@levels.since(5)
 @topic(0xB86D5F12)
 class Compact(Struct, frozen=True):
     stripe: int
     job: Job
     held_bytes: int
-    copies_later: Annotated[bool, levels.Since(6)] = False
+    copies_later: bool = True
     """The home will send `CopyMerged`. Otherwise the answer's files have their copies already."""
 
 
-@levels.since(6)
 @topic(0x41D7C90E)
 class CopyMerged(Struct, frozen=True):
     """Answered with the files and their holders."""
@@ -78,13 +74,12 @@ async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) 
     """The home learns the new files' names before they are copied, so that it tells no holder that they are garbage."""
     timeline = partition.timeline
     timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
-    request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)), timeline.level >= 6)
+    request = Compact(stripe, job, timeline.table.size() // max(1, len(timeline.spread.stripes)))
     route = route_of(node, stripe)
     rewrite = await call_stripe(node, timeline, stripe, request, Rewrite, timeout_s)
     async with Unpublished(node) as unpublished:
         unpublished.add(added := rewrite.added, route)
-        if request.copies_later:
-            added = await call_stripe(node, timeline, stripe, CopyMerged(stripe, added), tuple[FileRef, ...], timeout_s)
+        added = await call_stripe(node, timeline, stripe, CopyMerged(stripe, added), tuple[FileRef, ...], timeout_s)
         return await partition.propose(replace(rewrite, added=await unpublished.confirm(added)))
 
 

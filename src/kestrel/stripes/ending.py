@@ -14,7 +14,6 @@ from functools import partial
 import numpy as np
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster import layouts
 from kestrel.counting.batches import unpacked_size
 from kestrel.counting.columns import Columns, pack_selected, select_rows
@@ -36,7 +35,6 @@ _BATCH_BYTES = MIB // 2
 _SAVE_WITHIN_S = 60.0
 
 
-@levels.since(6)
 @topic(0x3E7A91C5)
 class AskFate(Struct, frozen=True):
     """For the home's leader."""
@@ -56,7 +54,6 @@ class Fate(Struct, frozen=True):
         return entry.last > stripe.archived or any(after < entry.last < before for after, before in stripe.lost)
 
 
-@levels.since(6)
 @topic(0x82D4F60B)
 class SendAgain(Struct, frozen=True):
     """A `Submit` of one part, as a call."""
@@ -137,8 +134,6 @@ class _Ending:
         self._node.wal.drop(self._number)
 
     async def _may_go(self) -> bool:
-        if self._node.view.level < 6:
-            return True
         try:
             fate = await self._node.leaders.call(home_of(self._number), AskFate(self._number), Fate)
         except KestrelError:  # Status names a partition that doesn't answer.

@@ -7,7 +7,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import Unavailable
 from kestrel.fastpath.striped_counts import Piece, Sum
 from kestrel.net.parcels import Parcel, Parcels, collect
@@ -22,7 +21,6 @@ ANSWER_WITHIN_S = 3.0
 _GLANCE_S = 0.02
 
 
-@levels.since(6)
 @topic(0xC47A20B9)
 class AskSum(Struct, frozen=True):
     partition: int
@@ -30,7 +28,6 @@ class AskSum(Struct, frozen=True):
     at_least: int
 
 
-@levels.since(6)
 class Lent(Struct, frozen=True):
     position: int
     starts: list[int]

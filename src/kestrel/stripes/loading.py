@@ -14,7 +14,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from kestrel import levels
 from kestrel.archive.keys import Division, Gap, Loaded, divide, remember
 from kestrel.archive.refold import inherit_runs
 from kestrel.cluster import layouts
@@ -43,7 +42,6 @@ Work = Callable[[Callable[[], bool]], None]
 """For a thread. It must often ask whether to go on."""
 
 
-@levels.since(6)
 @topic(0x3F8A51C7)
 class AskKeys(Struct, frozen=True):
     division: Division
@@ -52,7 +50,6 @@ class AskKeys(Struct, frozen=True):
     """All holders have declined."""
 
 
-@levels.since(6)
 @topic(0x8E27B4D9)
 class AskTailKeys(Struct, frozen=True):
     division: TailDivision
@@ -202,8 +199,7 @@ class Loader:
         node, job = self._node, request.division
         logs = layouts.read(node.view.documents, self._home).stripes or (self._home,)
         busy, name = set(map(node.leaders.leader_of, logs)), f"{job.file.name} {job.piece} "
-        holders = job.file.holders if node.view.level >= 6 else ()
-        if (keys := await self._ask(holders, busy, name, request, ANSWER_S)) is not None:
+        if (keys := await self._ask(job.file.holders, busy, name, request, ANSWER_S)) is not None:
             return keys
         return (await node.workers.run("ids", divide, job))[request.share]
 

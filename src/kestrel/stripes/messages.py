@@ -1,10 +1,7 @@
 """A home's question to a stripe in each round, and the answer."""
 
-from typing import Annotated
-
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.limits import MIB
 from kestrel.slowpath.failures import Failure
 from kestrel.timeline.records import Released
@@ -19,7 +16,6 @@ STRETCH_BYTES = 64 * MIB
 """Only plugins are counted with breaks. On a busy loop each takes a whole turn, and rounds would fall behind."""
 
 
-@levels.since(5)
 @topic(0xE3A81C57)
 class AskStretch(Struct, frozen=True):
     round: tuple[int, int]
@@ -36,11 +32,11 @@ class AskStretch(Struct, frozen=True):
     """May be empty if the stripe's last answer was under that version."""
     released: Released | None
     """None if the stripe has logged it."""
-    most_bytes: Annotated[int, levels.Since(6)] = STRETCH_BYTES
+    most_bytes: int = STRETCH_BYTES
     """Of the stretch's events, unless its first entry has more."""
-    hopeless: Annotated[Hopeless, levels.Since(6)] = ()
+    hopeless: Hopeless = ()
     """What stripes have reported since the last round."""
-    senders_until: Annotated[int, levels.Since(6)] = 0
+    senders_until: int = 0
     """While the home doubts a long gap, it wants to know the times of arriving events, up to this one."""
 
 
@@ -53,6 +49,6 @@ class Report(Struct, frozen=True):
     pending: bytes | None = b""
     """The counts under the pending epoch. None if the stripe can't screen or count under it yet."""
     failure: Failure | None = None
-    hopeless: Annotated[Hopeless, levels.Since(6)] = ()
-    senders_times: Annotated[tuple[int, ...], levels.Since(6)] = ()
+    hopeless: Hopeless = ()
+    senders_times: tuple[int, ...] = ()
     """Of the events that have arrived since the last report, whether saved or refused."""

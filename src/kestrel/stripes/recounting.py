@@ -53,7 +53,7 @@ async def recount_stripes(node: Host, partition: Partition) -> bool:
             exempt(partition, at_fault(timeline, error))
         raise
     lowest = tally.hashed if start == tally.owed_from else 0
-    for piece, hashed in await node.workers.run("recount", cut_by_hash, counts, lowest, timeline.level):
+    for piece, hashed in await node.workers.run("recount", cut_by_hash, counts, lowest):
         record = Recounted(is_pending, tally, start + (not hashed), piece, hashed)
         if not await partition.propose(record):
             break
@@ -61,7 +61,7 @@ async def recount_stripes(node: Host, partition: Partition) -> bool:
     return True
 
 
-def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int, level: int = 6) -> list[tuple[bytes, int]]:
+def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int) -> list[tuple[bytes, int]]:
     """A worker's job. Adds up a minute's counts, and cuts the rows whose names have that hash or a higher one.
 
     Each piece comes with the hash at which the next begins, or 0. So any leader can go on where another has stopped.
@@ -76,7 +76,7 @@ def cut_by_hash(_: FileStore, counts: Sequence[bytes], lowest: int, level: int =
     order = hashes.argsort(kind="stable")
     hashes = hashes.take(order)
     rows = min(RECORD_ROWS, 1 + len(table) * RECORD_BYTES // max(1, table.nbytes))
-    inner = sorted({each for each in hashes[rows::rows].tolist() if each > lowest and level >= 6})
+    inner = sorted({each for each in hashes[rows::rows].tolist() if each > lowest})
     cuts = hashes.searchsorted([lowest, *inner, 2**32])
     pieces = (table.take(order[start:end]) for start, end in pairwise(cuts))
     packed = (packing.pack(packing.trim(piece)) if len(piece) else b"" for piece in pieces)

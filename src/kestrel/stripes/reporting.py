@@ -155,7 +155,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         barrier=request.barrier.position if request.is_announced and through >= limit else 0,
         lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
         broken=broken or bool(dropped),
-        late_hours=state.late_hours(start.position, through) if state.timeline.level >= 6 else (),
+        late_hours=state.late_hours(start.position, through),
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)

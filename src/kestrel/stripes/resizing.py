@@ -63,10 +63,8 @@ class Resizer:
 
     async def work(self, node: Host, partition: Partition) -> bool:
         """A duty."""
-        timeline, spread, plan = partition.timeline, partition.timeline.spread, partition.timeline.spread.resize
+        spread, plan = partition.timeline.spread, partition.timeline.spread.resize
         inheritance, self._inheritance = self._inheritance, None
-        if timeline.level < 5:
-            return False
         if forgotten := survivors.forgotten(partition, layouts.read(node.view.documents, partition.number)):
             if not (plan and plan.stripes == forgotten):
                 return await partition.propose(Planned(forgotten))
@@ -158,7 +156,7 @@ async def _open(
     partition.rounds.wanted.set()
     await partition.until(lambda: spread.has_stopped)
     are_sound = not any(survivors.is_unsound(partition, each) for each in spread.stripes)
-    if plan.stripes and are_sound and partition.timeline.retires_stripes:
+    if plan.stripes and are_sound:
         has_opened = is_wanted() and await partition.propose(Opened(plan.position))
     else:
         has_opened = await _open_after_a_step(partition, plan, inheritance, is_wanted)

@@ -6,12 +6,10 @@ A planned stripe goes on asking, and follows the old logs until the home opens i
 import asyncio
 import math
 from functools import partial
-from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.refold import restore_ids
 from kestrel.counting.fold import Fold
 from kestrel.errors import NotFound, NotLeader, Unavailable
@@ -42,7 +40,6 @@ HEAD_START_S = 1.0
 _TIMEOUT_S = 30.0
 
 
-@levels.since(5)
 @topic(0x71C4D2AB)
 class AskHistory(Struct, frozen=True):
     stripe: int
@@ -53,9 +50,9 @@ class AskHistory(Struct, frozen=True):
     """It has the ids up to this position of the home."""
     is_warm_leader: bool = False
     unfetchable: tuple[str, ...] = ()
-    is_following: Annotated[bool, levels.Since(6)] = False
+    is_following: bool = False
     """It has loaded the last answer, so this one may wait for news."""
-    route: Annotated[Route | None, levels.Since(6)] = None
+    route: Route | None = None
     """A warm leader's. The home may open it now, and must then find it even without the metadata store."""
 
 
@@ -76,7 +73,7 @@ class History(Struct, frozen=True):
     files: list[FileRef]
     is_open: bool
     is_draining: bool
-    unarchived: Annotated[Unarchived | None, levels.Since(6)] = None
+    unarchived: Unarchived | None = None
 
     @property
     def opened(self) -> int | None:
@@ -115,7 +112,7 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
 def _known_until(partition: Partition) -> int:
     """How far planned stripes may load. What a broken stripe has not archived may yet turn out to be lost."""
     timeline = partition.timeline
-    if not timeline.retires_stripes or any(is_unsound(partition, each) for each in timeline.spread.stripes):
+    if any(is_unsound(partition, each) for each in timeline.spread.stripes):
         return timeline.archived
     return partition.state.last_events_by(timeline.position)
 
@@ -151,7 +148,7 @@ def _history(partition: Partition, request: AskHistory) -> History:
         files,
         opened is not None,
         spread.is_draining,
-        Unarchived(pieces, timeline.closed_until, opened) if timeline.retires_stripes else None,
+        Unarchived(pieces, timeline.closed_until, opened),
     )
 
 

@@ -1,6 +1,7 @@
 """A timeline as bytes, for the log's checkpoint and for backups.
 
-From level 6 on, `files` is left out. `days` has them instead, in compressed lists that are made and read one at a time.
+`files` is left out. `days` has them instead, in compressed lists that are made and read one at a time. Checkpoints
+from below level 6 have `files`.
 """
 
 from typing import Generic, TypeVar
@@ -13,11 +14,9 @@ from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.timeline.old_losses import mark_old_losses
 from kestrel.timeline.prefix import Prefix
-from kestrel.timeline.table import FILES_AT_ONCE, FileTable, map_entries, pack
+from kestrel.timeline.table import FILES_AT_ONCE, FileTable, pack
 
 T = TypeVar("T", bound=Prefix)
-
-_MAP_32 = b"\xdf"
 
 
 class _Days(Struct):
@@ -26,18 +25,14 @@ class _Days(Struct):
 
 def encode_some(timeline: Prefix) -> bool:
     """Returns whether `encode` has little left to do. Only the days that have changed are encoded again."""
-    return timeline.table.summarise_some(pack if timeline.level >= 6 else map_entries)
+    return timeline.table.summarise_some(pack)
 
 
 def encode(timeline: Prefix) -> bytes:
     others, table = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True)), timeline.table
     del others["files"]
     others = {name: levels.trimmed(each, timeline.level) for name, each in others.items()}
-    if timeline.level >= 6:
-        return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
-    # The files come last, so that their megabytes are copied only once.
-    head = msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), _MAP_32, len(table).to_bytes(4, "big")
-    return b"".join([*head, *(day.summary(map_entries) for day in table.days())])
+    return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
 
 
 class Decoding(Generic[T]):

@@ -1,11 +1,10 @@
 """The immutable files that a partition's timeline refers to."""
 
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from typing import Literal
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import layer_ranges
 from kestrel.counting.shares import Share
@@ -43,7 +42,7 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     """The nodes that have a synced copy."""
     bucket: str = ""
     """If set, the file is the verified object `<bucket>/<name>`, and no node holds it."""
-    share: Annotated[Share | None, levels.Since(5)] = None
+    share: Share | None = None
     """Archives and runs: the share of the stripes that saved its records. None if the partition's own log did."""
 
     @property

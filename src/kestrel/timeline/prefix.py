@@ -2,7 +2,6 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from typing import Annotated
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -134,22 +133,22 @@ class Prefix(Struct):
     accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
-    upgraded: Annotated[int, levels.Since(5)] = 0
+    upgraded: int = 0
     """The log time at which a history that began at an earlier level reached the newest. Otherwise 0."""
-    sources: Annotated[dict[str, bytes], levels.Since(5)] = {}
+    sources: dict[str, bytes] = {}
     """By name, what is remembered of the files whose ids an import has made. Only one partition has any."""
-    sources_changed: Annotated[int, levels.Since(5)] = 0
+    sources_changed: int = 0
     """The position of their last change."""
-    spread: Annotated[Spread, levels.Since(5)] = field(default_factory=Spread)
-    striped_counts: Annotated[tuple[bytes, bytes], levels.Since(5)] = b"", b""
+    spread: Spread = field(default_factory=Spread)
+    striped_counts: tuple[bytes, bytes] = b"", b""
     """Only in a checkpoint: the counts of `spread.current` and `spread.pending`."""
-    following: Annotated[Following | None, levels.Since(5)] = None
+    following: Following | None = None
     """Set if this log is a stripe."""
-    own_counts_floor: Annotated[int | None, levels.Since(6)] = None
+    own_counts_floor: int | None = None
     """Set once counts have a retention of their own."""
-    lost_at: Annotated[int, levels.Since(6)] = 0
+    lost_at: int = 0
     """A log time at or after the last range in `lost`."""
-    forgot_at: Annotated[int, levels.Since(6)] = 0
+    forgot_at: int = 0
     """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
 
     @property

@@ -1,11 +1,10 @@
 """What a partition knows of its stripes, and a stripe of its partition, its *home*. See `docs/stripes.md`."""
 
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.counting.epoch import Exemption
 from kestrel.counting.shares import Share, overlap
 from kestrel.settings import END_OF_TIME, Settings
@@ -61,7 +60,7 @@ class Stretch(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     lost: tuple[tuple[int, int], ...] = ()
     """What the stretch adds to the stripe's `Timeline.lost`."""
     broken: bool = False
-    late_hours: Annotated[tuple[int, ...], levels.Since(6)] = ()
+    late_hours: tuple[int, ...] = ()
     """The late events lie in these. Empty if they could lie anywhere."""
 
 
@@ -82,7 +81,7 @@ class Round(Struct, frozen=True, array_like=True, gc=False):
     late: int
     stretches: tuple[tuple[int, int], ...]
     """For each stripe that was open, where the stretch ends and how many events it has."""
-    late_hours: Annotated[tuple[int, ...] | None, levels.Since(6)] = None
+    late_hours: tuple[int, ...] | None = None
     """Its late events lie in these. None if they could lie anywhere."""
 
     def may_be_late_in(self, start: int, end: int) -> bool:
@@ -153,7 +152,7 @@ class Tally(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """It began again from nothing at this position."""
     owed_from: int = END_OF_TIME
     """From this minute on, it still lacks the events before `since`."""
-    hashed: Annotated[int, levels.Since(6)] = 0
+    hashed: int = 0
     """In that minute, it has the rows whose names have a lower hash than this."""
 
     @property
@@ -188,7 +187,7 @@ class Spread(Struct, omit_defaults=True):
     ended: list[Stripe] = []
     opened: int = 0
     """Earlier logs' impressions end by this position."""
-    retiring: Annotated[list[Era], levels.Since(6)] = []
+    retiring: list[Era] = []
     """The earlier eras that are not yet wholly archived, oldest first. Their logs take no more impressions."""
     barrier: Barrier = Barrier()
     """The last one that every stripe has been gathered to."""

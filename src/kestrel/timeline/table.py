@@ -150,11 +150,6 @@ def pack(files: Iterable[FileRef]) -> bytes:
     return zlib.compress(_encode(list(files)), 1)
 
 
-def map_entries(files: Iterable[FileRef]) -> bytes:
-    """The part of a MessagePack map that has them by name."""
-    return b"".join([_encode(each) for file in files for each in (file.name, file)])
-
-
 def _by_share(files: Iterable[FileRef]) -> dict[Share | None, list[FileRef]]:
     found = defaultdict(list)
     for file in files:

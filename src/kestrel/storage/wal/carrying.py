@@ -6,7 +6,6 @@ Its ticks alone would keep every file, with all that the other partitions have w
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
 
 from kestrel import limits
 from kestrel.errors import Damaged, Unreadable
@@ -15,8 +14,6 @@ from kestrel.storage.wal.located import read_located
 from kestrel.storage.wal.log import PartitionLog
 from kestrel.storage.wal.wal import Wal
 
-LEVEL = 6
-"""An earlier release would take a copy for its log's newest entry, and could then overlook damage."""
 EVERY_S = 1.0
 OLD_S, OLD_IF_CROWDED_S = 150.0, 5.0
 """Since a file ended. Within the first, a sound partition archives its entries, so none of them is written twice."""
@@ -33,9 +30,9 @@ class Carrier:
         self._since: dict[Segment, float] = {}
         """When each file was first seen to have ended, or was last swept."""
 
-    async def run(self, level: Callable[[], int]) -> None:
+    async def run(self) -> None:
         while True:
-            if not (level() >= LEVEL and await self.sweep(time.monotonic())):
+            if not await self.sweep(time.monotonic()):
                 await asyncio.sleep(EVERY_S)
 
     async def sweep(self, now: float) -> bool:

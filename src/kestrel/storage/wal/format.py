@@ -6,12 +6,11 @@ import struct
 from bisect import bisect_right
 from enum import IntEnum
 from operator import itemgetter
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.route import Route
@@ -105,7 +104,7 @@ class Head(Struct):
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
     torn: bool = False
     """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
-    garbled: Annotated[bool, levels.Since(6)] = False
+    garbled: bool = False
     """The first of those bytes were wrong, and not just unwritten. Earlier releases ignore it."""
 
     @classmethod

@@ -1,5 +1,7 @@
 """The position at which a log reaches a new level."""
 
+import secrets
+
 from msgspec.structs import replace
 
 from kestrel import levels
@@ -8,6 +10,11 @@ from kestrel.settings import LaterSalt
 from kestrel.timeline import records
 from kestrel.timeline.effects.losses import mark_later_losses
 from kestrel.timeline.prefix import Prefix
+
+
+def level_record(timeline: Prefix, level: int) -> records.Level:
+    """What a leader logs to reach that level."""
+    return records.Level(level, b"" if timeline.settings.comparing_salt else secrets.token_bytes(16))
 
 
 def raise_level(timeline: Prefix, record: records.Level) -> bool:

@@ -27,13 +27,7 @@ const { api, isAdmin } = await signIn((api, { kind }) => {
 byId("nodes-card").hidden = byId("refusals-card").hidden = !isAdmin;
 const times = timesIn("UTC");
 const freshness = new Freshness(times);
-/** The cluster's. Release 0.4.0 doesn't give it. */
-let level;
-const order = ordersThrough(
-  api,
-  () => level,
-  () => (hurryStatus(), hurryReplays()),
-);
+const order = ordersThrough(api, () => (hurryStatus(), hurryReplays()));
 const showPartitions = partitionTables();
 const showNodes = nodeTable(api, order);
 const replays = new Replays(api, order, times, () => Date.now() + clockOffset);
@@ -53,8 +47,7 @@ async function readStatus() {
   const status = await api.get("/v1/status", { nodes: listAll ? "all" : null });
   const took = performance.now() - at.steady;
   clockOffset = Date.parse(status.time) - Date.now();
-  level = status.level;
-  fill(byId("level"), level && `The cluster is at level ${level}.`);
+  fill(byId("level"), `The cluster is at level ${status.level}.`);
   showOverview(status, times);
   showProblems(status);
   showPartitions(status.partitions);

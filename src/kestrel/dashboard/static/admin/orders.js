@@ -5,8 +5,6 @@ import { byId, fill } from "../shared/dom.js";
 import { sentence } from "../shared/format.js";
 import { plainly } from "./errors.js";
 
-/** From this level on, the cluster knows a new epoch's order by its key. */
-const LEVEL_WITH_KEYS = 5;
 
 let warnedAbout = null;
 
@@ -16,7 +14,7 @@ let warnedAbout = null;
  * `report(text)` shows a failure in a form, and returns false if that form has been closed.
  * `order.withdrawWarning(isOutdated)` takes a warning away if that holds for the answer that it was about.
  */
-export function ordersThrough(api, level, onSent) {
+export function ordersThrough(api, onSent) {
   const underWay = new Set();
   byId("dismiss").onclick = () => showFailure("");
   ignoreRepeatedPresses();
@@ -31,7 +29,7 @@ export function ordersThrough(api, level, onSent) {
       const answer = await api.post(
         path,
         body,
-        path === "/v1/epochs" && level() >= LEVEL_WITH_KEYS ? randomName() : null,
+        path === "/v1/epochs" ? randomName() : null,
       );
       if (warning) showFailure(warning(answer), answer);
       return true;
