@@ -14,15 +14,6 @@ def test_disks_that_all_go_back_are_noticed_after_a_reboot():
     require(not talk(rebooted(), 5), "a term was opened without a committed record")
 
 
-@known_bug(
-    "bug 8: after a power cut, a last batch that both its disks have zeroed or cut short passes for a torn write"
-)
-def test_a_last_batch_that_is_damaged_on_both_disks_is_noticed_after_a_power_cut():
-    replicas = rebooted()
-    replicas["a"].log.torn = replicas["b"].log.torn = True
-    require(not talk(replicas, 5), "a term was opened without a committed record")
-
-
 @known_bug("bug 566: a machine that goes back with its memory vouches for its disk")
 def test_a_note_that_went_back_with_its_disk_proves_nothing():
     log = Log(ENTRIES)

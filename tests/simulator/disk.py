@@ -1,4 +1,4 @@
-"""A write-ahead log whose changes become durable in order, some time after a flush."""
+"""A write-ahead log whose changes become durable in order, some time after a flush. Its mark follows them."""
 
 import asyncio
 from bisect import bisect_right
@@ -14,16 +14,18 @@ _POSITION = attrgetter("position")
 class Image:
     """One partition's log as plain data."""
 
-    garbled = False
-
     def __init__(self, term=0, snapshot=None, entries=(), damaged=False, held=None, ended=(), remnant=(), torn=False):
         self.term, self.snapshot, self.entries, self.damaged = term, snapshot, list(entries), damaged
         self.held, self.ended, self.remnant, self.torn = held, ended, remnant, torn
+        self.marked = self.entries[-1].last if self.entries else 0
+        """The last position that `log/synced` covers. A power cut between a commit's two syncs leaves it behind."""
 
     def copy(self):
-        return Image(
+        image = Image(
             self.term, self.snapshot, self.entries, self.damaged, self.held, self.ended, self.remnant, self.torn
         )
+        image.marked = self.marked
+        return image
 
     @property
     def base(self):
@@ -50,6 +52,16 @@ class Image:
         self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
         self.remnant = [entry for entry in self.remnant if entry.last <= keep]
         assert self.last == end
+        self.marked = min(self.marked, end)
+
+    def lose_end(self, count):
+        """The last entries are zeroed or cut off. Recovery notices that only if the mark covers one of them."""
+        had, self.entries = self.last, self.entries[: max(0, len(self.entries) - count)]
+        if self.last < min(had, self.marked):
+            self.damage(len(self.entries))
+
+    def write_head(self):
+        pass
 
     def damage(self, intact, end_known=False):
         earlier = self.held if self.damaged else 0
@@ -112,6 +124,8 @@ class Log:
         self.memory = self.durable.copy()
         self._summed = None, 0, 0
         """A list of entries, how many of them have been added up, and their size. Only appending keeps the list."""
+        if self.durable.marked < self.durable.last:
+            self.change("write_head")
 
     damaged = property(lambda self: self.memory.damaged)
     held = property(lambda self: self.memory.held)
@@ -132,7 +146,8 @@ class Log:
     @property
     def synced(self):
         durable, memory = self.durable, self.memory
-        return durable.last if durable.term == memory.term and durable.damaged == memory.damaged else 0
+        is_current = durable.term == memory.term and durable.damaged == memory.damaged
+        return durable.last if is_current and durable.marked >= durable.last else 0
 
     @property
     def last_time(self):
@@ -157,7 +172,6 @@ class Log:
 
     has_remnant = property(lambda self: self.memory.has_remnant)
     torn = property(lambda self: self.memory.torn)
-    garbled = property(lambda self: self.memory.garbled)
     remnant = property(lambda self: self.memory.remnant)
     may_grow_back = property(lambda self: self.memory.may_grow_back)
 
@@ -188,7 +202,7 @@ class Log:
     def rot(self, intact, end_known=False):
         """All but the first `intact` entries are gone, from the disk too."""
         self.change("damage", intact, end_known)
-        self.wal.persist(len(self.wal.unsynced))
+        self.wal.commit(len(self.wal.unsynced))
 
     def cut_damaged(self):
         if not self.damaged and not self.wal.world.routes[self.partition].loss:
@@ -248,7 +262,7 @@ class Wal:
 
     def put_back(self, partition, image):
         """As if that log had a disk of its own."""
-        self.persist(len(self.unsynced))
+        self.commit(len(self.unsynced))
         self._logs.pop(partition, None)
         self.disk.images[partition] = image.copy()
 
@@ -258,7 +272,14 @@ class Wal:
             delay = self.world.random.uniform(0.2, 1.5) if self.disk.slow else self.world.random.expovariate(200)
             asyncio.get_running_loop().call_later(delay, self._synced, self._persisted + len(self.unsynced))
 
+    def commit(self, count):
+        """Both syncs: that of the changes, and that of the mark."""
+        self.persist(count)
+        for image in self.disk.images.values():
+            image.marked = image.last
+
     def persist(self, count):
+        """The changes reach the disk, and the mark doesn't."""
         done, self.unsynced = self.unsynced[:count], self.unsynced[count:]
         self._persisted += count
         for log, name, arguments in done:
@@ -270,7 +291,7 @@ class Wal:
         if self.process.alive and (self.disk.hung or self.disk.calls.error("write")):
             asyncio.get_running_loop().call_later(0.1, self._synced, goal)
         elif self.process.alive:
-            self.persist(max(0, goal - self._persisted))
+            self.commit(max(0, goal - self._persisted))
             self._syncing = False
             self.on_synced()
             self.flush()

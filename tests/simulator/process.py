@@ -93,7 +93,7 @@ class Process:
     def stop(self):
         """A clean shutdown."""
         self.context.run(self.replication.close)
-        self.wal.persist(len(self.wal.unsynced))
+        self.wal.commit(len(self.wal.unsynced))
         self.crash()
 
     def _ended(self, task):

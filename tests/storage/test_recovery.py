@@ -10,6 +10,7 @@ import pytest
 
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.storage.wal import Wal, space
+from kestrel.storage.wal.format import pack_mark, unpack_mark
 from tests.storage.waiting import flip, settle
 
 SEEDS = range(int(os.environ.get("KESTREL_SEEDS", "40")))
@@ -86,9 +87,12 @@ class Subject:
         return sorted(self.directory.glob("*.wal"))
 
     def continue_from(self, logs):
+        """What lies beyond the mark is kept, but counts as synced only after the next commit."""
+        mark, files = unpack_mark((self.directory / "synced").read_bytes()), self.files()
+        is_marked = not files or (int(files[-1].name[:12]), files[-1].stat().st_size) <= mark[:2]
         for partition, log in logs.items():
             self.history[partition].append(State.of(log))
-            assert log.synced == log.last
+            assert log.synced == (log.last if is_marked else 0)
 
 
 @pytest.fixture(autouse=True)
@@ -116,7 +120,7 @@ async def test_a_power_cut_keeps_what_was_synced_and_is_not_damage(tmp_path, see
         if subject.random.random() < 0.8:
             await subject.work()
         durable = {partition: len(states) - 1 for partition, states in subject.history.items()}
-        before = {}
+        before = {subject.directory / "synced": pack_mark(0, 0)}  # That is synced before the first file is made.
         for path in [*subject.files(), subject.directory / "synced"]:
             with contextlib.suppress(FileNotFoundError):
                 before[path] = path.read_bytes()

@@ -4,6 +4,7 @@ The kernel could do it better, but only for root, and for everything else on loo
 """
 
 import asyncio
+import fcntl
 import os
 import random
 import threading
@@ -29,6 +30,8 @@ _READ_EVERY_S = 0.05
 _RESEND_S = 0.2
 """TCP's shortest time-out. What follows a lost message waits for it."""
 _OPERATIONS_IN_SYNC = 9
+_OPERATIONS_IN_OVERWRITE = 3
+"""A synced write over existing bytes allocates nothing. It needs its block, perhaps its inode, and a flush."""
 
 
 class Impairment(Struct, frozen=True):
@@ -102,13 +105,25 @@ class _Impaired:
 
     def slowing(self, sync: Callable[[int], None]) -> Callable[[int], None]:
         def slowed(descriptor: int) -> None:
-            now, size, self._unsynced = self._now, self._unsynced, 0
-            if self._suffers and now.disk_operations_per_s:
-                with self._disk:
-                    time.sleep(_OPERATIONS_IN_SYNC / now.disk_operations_per_s + size / MIB / now.disk_mib_per_s)
+            size, self._unsynced = self._unsynced, 0
+            self._wait_for_disk(_OPERATIONS_IN_SYNC, size)
             sync(descriptor)
 
         return slowed
+
+    def slowing_synced_writes(self, write: Callable[[int, bytes, int], int]) -> Callable[[int, bytes, int], int]:
+        def slowed(descriptor: int, data: bytes, offset: int) -> int:
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC:
+                self._wait_for_disk(_OPERATIONS_IN_OVERWRITE, len(data))
+            return write(descriptor, data, offset)
+
+        return slowed
+
+    def _wait_for_disk(self, operations: int, size: int) -> None:
+        now = self._now
+        if self._suffers and now.disk_operations_per_s:
+            with self._disk:
+                time.sleep(operations / now.disk_operations_per_s + size / MIB / now.disk_mib_per_s)
 
 
 def _joining(_: Callable[..., None]) -> Callable[..., None]:
@@ -128,6 +143,7 @@ def install() -> None:
         (SocketBatch, "respond_ok", impaired.delaying),
         (Responder, "_linger", impaired.delaying),
         (os, "pwritev", impaired.counting),
+        (os, "pwrite", impaired.slowing_synced_writes),
         (os, "fsync", impaired.slowing),
         (os, "fdatasync", impaired.slowing),
     ]

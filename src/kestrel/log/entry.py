@@ -77,11 +77,7 @@ class Log(Protocol):
 
     @property
     def torn(self) -> bool:
-        """Whether a last write was cut off as torn. Damage to one that was acknowledged can look the same."""
-
-    @property
-    def garbled(self) -> bool:
-        """Whether that write had wrong bytes, which a torn one seldom has."""
+        """Whether it was written without a synced mark, so that a lost last batch would pass for a torn write."""
 
     @property
     def held(self) -> int | None:

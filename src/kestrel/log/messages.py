@@ -93,7 +93,7 @@ class Fenced(_Message, frozen=True):
     may_grow_back: bool = False
     """The records after `last` are not known to be lost: they can't be read at present, or are being joined up."""
     torn: bool = False
-    """Its last write was cut off. That was most likely never synced, but damage after a power cut looks the same."""
+    """Its log was written without a synced mark, so an acknowledged last batch may have been cut off as torn."""
     has_remnant: bool = False
     """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
     acknowledged: int | None = None

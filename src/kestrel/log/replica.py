@@ -296,8 +296,6 @@ class Replica:
         log, intact = self.log, self._intact()
         log.salvage()
         ended = log.ended if intact else ()
-        if log.garbled and self._acknowledged_earlier() is None:
-            intact = False
         doubts = log.may_grow_back, log.torn, log.has_remnant
         return Fenced(
             self.route,

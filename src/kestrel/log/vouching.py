@@ -23,7 +23,7 @@ def covers(route: Route, replies: Replies) -> bool:
 
     A disk that can't be read has not answered for what lies on it: the other one may only look sound. Nor has one
     whose records beyond a hole have yet to be joined up.
-    One whose last write was cut off counts as sound only if the other does too, as after any power cut.
+    One that is `torn` counts as sound only if the other does too.
     """
     if lacks_remembered_commits(replies):
         return False

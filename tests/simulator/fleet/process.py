@@ -56,7 +56,7 @@ class Process:
             await asyncio.wait([self.spawn(self.node.control.leave())])
         if self.alive and self.network:
             self.context.run(self.node.replication.close)
-            self.node.wal.persist(len(self.node.wal.unsynced))
+            self.node.wal.commit(len(self.node.wal.unsynced))
         self.crash()
 
     async def _run(self):

@@ -18,14 +18,13 @@ from kestrel.log.route import Route
 MAGIC = b"KWAL"
 VERSION = 1
 MARK_NAME = "synced"
-TORN_NAME = "torn"
-"""Stands in for `Head.torn` from before a cut until the heads are durable, and for `garbled` unless it is empty."""
+MARK_VERSION = 2
+"""A mark of version 1 has the same fields, but was not synced before its batch was acknowledged."""
 
 _FIELDS = struct.Struct("<4sBB?xIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 _MARK = struct.Struct("<4sBxxxQQ")
-_SECTOR_BYTES = 512
 _NO_END = 2**63
 _FILE_NAME = re.compile(r"(\d{12})-([0-9a-f]{16})\.wal", re.ASCII)
 
@@ -103,9 +102,9 @@ class Head(Struct):
     route: Route | None = None
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
     torn: bool = False
-    """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
+    """It was recovered by a mark of version 1, so the loss of its last batch would have passed for a torn write."""
     garbled: bool = False
-    """The first of those bytes were wrong, and not just unwritten. Earlier releases ignore it."""
+    """Only in old folders: a last batch with wrong bytes was cut off. Recovery turns this into `damaged`."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
@@ -141,6 +140,14 @@ class Manifest(Struct):
     sizes: dict[int, int]
     """Of the earlier files that are still needed, by number."""
     partitions: list[int]
+
+
+class Mark(NamedTuple):
+    """The log was synced up to this offset of this file. Nothing beyond it has been acknowledged."""
+
+    number: int
+    offset: int
+    version: int = MARK_VERSION
 
 
 class Frame(NamedTuple):
@@ -192,22 +199,6 @@ def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
     return Frame(kind, partition, durable, run, position, count, time, body, carried)
 
 
-def is_garbled(data: bytes, salt: int, offset: int) -> bool:
-    """Whether all of a file's bad frame was written. A torn write ends the file early, or leaves sectors as zeros.
-
-    Some file systems leave old blocks instead, so bytes that are nothing like a frame count as unwritten too.
-    """
-    fields, end = MAGIC + data[offset + len(MAGIC) : offset + _FIELDS.size], offset + HEADER_BYTES
-    if data[offset + _FIELDS.size : end] == _CHECKSUM.pack(xxh3_64_intdigest(fields, salt ^ offset)):
-        _, _, _, _, _, length, *_ = _FIELDS.unpack(fields)
-        end += length
-    elif not data.startswith(MAGIC, offset):
-        return False
-    sectors = range(offset - offset % _SECTOR_BYTES, end, _SECTOR_BYTES)
-    is_unwritten = any(not any(data[max(start, offset) : start + _SECTOR_BYTES]) for start in sectors)
-    return end <= len(data) and not is_unwritten
-
-
 def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:
     frame = unpack(data, segment.salt, offset)
     if frame is None:
@@ -216,14 +207,16 @@ def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:
 
 
 def pack_mark(number: int, offset: int) -> bytes:
-    fields = _MARK.pack(MAGIC, VERSION, number, offset)
+    fields = _MARK.pack(MAGIC, MARK_VERSION, number, offset)
     return fields + _CHECKSUM.pack(xxh3_64_intdigest(fields))
 
 
-def unpack_mark(data: bytes) -> tuple[int, int]:
-    """A file number and offset that the log was once synced to; zeros if the mark is unreadable."""
-    fields, checksum = data[: _MARK.size], data[_MARK.size :]
+def unpack_mark(data: bytes) -> Mark | None:
+    """None if it is missing or damaged."""
+    fields, checksum = data[: _MARK.size], data[_MARK.size : _MARK.size + _CHECKSUM.size]
     if checksum != _CHECKSUM.pack(xxh3_64_intdigest(fields)):
-        return 0, 0
-    _, _, number, offset = _MARK.unpack(fields)
-    return number, offset
+        return None
+    _, version, number, offset = _MARK.unpack(fields)
+    if version > MARK_VERSION:
+        raise UnknownFormat(f"version {version} of the log's mark is unknown to this release; upgrade the node")
+    return Mark(number, offset, version)

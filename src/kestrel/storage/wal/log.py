@@ -66,7 +66,7 @@ class PartitionLog:
         self._tail = tail
         self._memory = memory
         self._slots = slots
-        self._synced = head.last
+        self._synced = 0
         self._remnant: dict[int, list[Slot]] = {}
         self._unreadable_since: dict[int, float] = {}
         """By the first position of a read that has failed ever since."""
@@ -107,10 +107,6 @@ class PartitionLog:
     @property
     def torn(self) -> bool:
         return self.head.torn
-
-    @property
-    def garbled(self) -> bool:
-        return self.head.garbled
 
     @property
     def held(self) -> int | None:
@@ -298,7 +294,7 @@ class PartitionLog:
 
     def clear_torn(self) -> None:
         if self.head.torn:
-            self.head.torn = self.head.garbled = False
+            self.head.torn = False
             self.write_head()
 
     def reset(self, dropped: bool) -> None:

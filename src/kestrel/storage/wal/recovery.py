@@ -11,7 +11,7 @@ import msgspec
 from kestrel.errors import Unreadable
 from kestrel.storage import disk
 from kestrel.storage.wal import format
-from kestrel.storage.wal.format import Frame, Head, Kind, Manifest, Segment, Slot
+from kestrel.storage.wal.format import Frame, Head, Kind, Manifest, Mark, Segment, Slot
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +32,8 @@ class Recovered:
     logs: dict[int, tuple[Head, list[Slot], list[Slot]]]
     """The head, the entries, and the remnant: the sound entries beyond a hole."""
     damaged: bool
-    torn: bool
+    is_marked: bool
+    """Whether the mark covers all that was found. If not, none of it may be acknowledged before the next commit."""
 
 
 def recover(directory: Path) -> Recovered:
@@ -41,39 +42,37 @@ def recover(directory: Path) -> Recovered:
     Raises `UnreadableLog` or `OSError` if it can't see all that is on the disk. It may then be tried again.
     """
     segments = _list(directory)
-    mark = format.unpack_mark(_read(directory / format.MARK_NAME))
+    found_mark = format.unpack_mark(_read(directory / format.MARK_NAME, from_disk=True))
+    mark = found_mark or Mark(0, 0)
     findings = _Findings()
     for segment in segments:
         path = directory / segment.name
         data = _read(path, from_disk=segment is segments[-1])
         frames, holes = _scan(data, segment.salt)
         segment.size = len(data)
-        if segment is segments[-1] and segment.number >= mark[0]:
-            durable = max([mark[1] if segment.number == mark[0] else 0, *(frame.durable for frame in frames.values())])
-            torn = min((hole for hole in holes if hole >= durable), default=None)
-            if torn is not None:
-                if data.count(0, torn) < len(data) - torn:  # Zeros are space that was allocated in advance.
-                    (directory / format.TORN_NAME).touch(0o600)
-                    if format.is_garbled(data, segment.salt, torn):
-                        os.truncate(directory / format.TORN_NAME, 1)
-                        disk.sync_path(directory / format.TORN_NAME)
-                    disk.sync_path(directory)
+        if segment is segments[-1] and segment.number >= mark.number:
+            marked = mark.offset if segment.number == mark.number else 0
+            durable = max([marked, *(frame.durable for frame in frames.values())])
+            if (torn := min((hole for hole in holes if hole >= durable), default=None)) is not None:
                 segment.size = torn
                 os.truncate(path, torn)
                 disk.sync_path(path)
         findings.add(segment, frames, holes)
     disk.sync_path(directory)
 
+    end = (segments[-1].number, segments[-1].size) if segments else (0, 0)
     damage = findings.last_damage({segment.number: segment.size for segment in segments}, mark)
+    if segments and not found_mark:
+        log.error("the file %s is missing or damaged, so the log's end is unknown", directory / format.MARK_NAME)
+        damage = end
     if damage:
         log.error("the log in %s is damaged or incomplete at byte %d of file %d", directory, damage[1], damage[0])
     logs = {partition: findings.rebuild(partition, damage) for partition in findings.partitions()}
-    if torn_end := format.TORN_NAME in os.listdir(directory):
-        garbled = (directory / format.TORN_NAME).stat().st_size > 0
-        for head, _, _ in logs.values():
-            head.torn, head.garbled = True, head.garbled or garbled
-    next_number = max([mark[0], *(segment.number for segment in segments)]) + 1
-    return Recovered(segments, next_number, logs, bool(damage), torn_end)
+    is_old = mark.version < format.MARK_VERSION
+    for head, _, _ in logs.values():
+        head.torn |= is_old
+    is_marked = not is_old and end <= (mark.number, mark.offset)
+    return Recovered(segments, max(mark.number, end[0]) + 1, logs, bool(damage), is_marked)
 
 
 def last_positions_in(path: Path) -> dict[int, int]:
@@ -158,11 +157,11 @@ class _Findings:
     def partitions(self) -> list[int]:
         return sorted({*self._heads, *self._slots, *self._manifest.partitions})
 
-    def last_damage(self, sizes: dict[int, int], mark: Place) -> Place | None:
+    def last_damage(self, sizes: dict[int, int], mark: Mark) -> Place | None:
         """Where the last stretch of lost bytes begins, leaving out files that were waiting to be deleted."""
         expected = dict(self._manifest.sizes)
-        if mark[0] >= self._manifest_number:
-            expected[mark[0]] = mark[1]
+        if mark.number >= self._manifest_number:
+            expected[mark.number] = mark.offset
         short = [(number, sizes.get(number, 0)) for number, size in expected.items() if sizes.get(number, 0) < size]
         holes = [hole for hole in self._holes if hole[0] in expected or hole[0] >= self._manifest_number]
         return max(short + holes, default=None)
@@ -180,6 +179,9 @@ class _Findings:
         if partition not in self._heads:
             return Head.blank(damaged=True), [], []
         newest, head = self._heads[partition]
+        if head.garbled:
+            head.garbled = False
+            head.damage(None)
         slots, last = [], head.base
         while slot := self._slots[partition].get((head.run_at(last + 1), last + 1)):
             slots.append(slot)

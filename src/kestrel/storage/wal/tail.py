@@ -27,8 +27,6 @@ class GroupCommit:
     buffers: list[bytes | memoryview] = field(default_factory=list)
     obsolete: list[Segment] = field(default_factory=list)
     """Files to delete once the batch is durable."""
-    supersedes: str = ""
-    """Another file to delete then, without waiting for readers."""
 
 
 class Tail:

@@ -10,7 +10,7 @@ from pathlib import Path
 from kestrel.errors import Conflict
 from kestrel.limits import MIB
 from kestrel.storage import disk
-from kestrel.storage.wal.format import TORN_NAME, Head, Manifest, Segment
+from kestrel.storage.wal.format import Head, Manifest, Segment
 from kestrel.storage.wal.log import PartitionLog
 from kestrel.storage.wal.memory import Memory
 from kestrel.storage.wal.recovery import recover
@@ -56,7 +56,6 @@ class Wal:
         self._segments = recovered.segments
         """The finished files."""
         self.found_damage = recovered.damaged
-        self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
         self._file_began = time.monotonic()
         self._memory = Memory(self.directory, cluster)
@@ -64,6 +63,9 @@ class Wal:
             partition: PartitionLog(partition, self.directory, self._tail, self._memory, head, slots, remnant)
             for partition, (head, slots, remnant) in recovered.logs.items()
         }
+        if recovered.is_marked:
+            for log in self._logs.values():
+                log.mark_synced(log.run, log.last)
         self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
 
     @property
@@ -174,7 +176,6 @@ class Wal:
 
     def _take_batch(self) -> GroupCommit:
         batch = self._tail.batch
-        batch.supersedes, self._found_torn = TORN_NAME if self._found_torn else "", False
         batch.obsolete = [each for each in self._segments if not each.entries and not self._is_read(each)]
         if batch.obsolete or batch.offset == 0:
             self._segments = [segment for segment in self._segments if segment not in batch.obsolete]

@@ -1,6 +1,7 @@
 """The thread that writes and syncs batches, one at a time. `journal/log-writer.md` has what each step costs."""
 
 import contextlib
+import errno
 import logging
 import os
 import queue
@@ -81,21 +82,15 @@ class Writer:
         if is_new:
             os.fsync(self._folder)
         self._end = batch.offset + batch.size
-        # The mark tells recovery that the batch was whole. An old one is still true, so it is seldom synced.
-        with contextlib.suppress(OSError):
-            os.pwrite(self._mark, pack_mark(batch.segment.number, self._end), 0)
-            if started - self._link_checked > LINK_CHECK_S:
-                self._link_checked = started
+        # Only now, since a power cut could otherwise keep the mark and lose the batch. See `journal/second-sync.md`.
+        self._retry(lambda: self._write_mark(batch.segment.number, self._end), disk.is_shortage)
+        if started - self._link_checked > LINK_CHECK_S:
+            self._link_checked = started
+            with contextlib.suppress(OSError):
                 if not os.fstat(self._file).st_nlink:
                     self.lost = batch.segment
         # This comes last: once the loop is awake, each further call would have to win Python's lock back from it.
         self._on_synced(batch, time.monotonic() - started)
-        if is_new:
-            with contextlib.suppress(OSError):
-                os.fsync(self._mark)
-        if batch.supersedes:
-            with contextlib.suppress(OSError):
-                (self._directory / batch.supersedes).unlink()
         for segment in batch.obsolete:
             self._space.delete(self._directory / segment.name)
 
@@ -122,14 +117,32 @@ class Writer:
     def _open(self, segment: Segment) -> None:
         if self._folder < 0:
             self._folder = os.open(self._directory, os.O_RDONLY)
-        if self._mark < 0:
-            self._mark = os.open(self._directory / MARK_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+        self._open_mark()
+        if segment.number == 1:  # A log file without a mark counts as damaged.
+            self._write_mark(0, 0)
+            os.fsync(self._folder)
         self._file = os.open(self._directory / segment.name, os.O_WRONLY | os.O_CREAT, 0o600)
         # The file gets its blocks in advance, so that no sync has to allocate any. The last file shows how many.
         if self._end and not self._space.low:
             with contextlib.suppress(OSError):
                 os.posix_fallocate(self._file, 0, min(self._file_bytes, 2 * self._end))
         self._segment, self._end, self._last_block = segment, 0, b"" if segment.direct else None
+
+    def _open_mark(self) -> None:
+        """Again for each log file, so that a mark that someone has deleted comes back."""
+        mark = os.open(self._directory / MARK_NAME, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        if self._mark >= 0:
+            os.close(self._mark)
+        self._mark = mark
+
+    def _write_mark(self, number: int, offset: int) -> None:
+        """Writes and syncs it in one call. Unlike a sync, that can be repeated, since it writes the whole file again.
+
+        The mark lies in one sector, which a power cut leaves old or new. Appending to the log relies on that too.
+        """
+        mark = pack_mark(number, offset)
+        if os.pwrite(self._mark, mark, 0) < len(mark):
+            raise OSError(errno.EIO, f"only a part of {MARK_NAME} was written")
 
     def _finish_file(self) -> None:
         """Cuts off the unused space, which recovery would take for damage in any file but the last."""
