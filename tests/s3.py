@@ -47,6 +47,8 @@ class Fault(enum.Enum):
     """Takes no upload without a checksum."""
     DISABLED_KEY = enum.auto()
     """Lists its archives, and returns none."""
+    STALE_LIST = enum.auto()
+    """Lists its objects, and says of each that there is no such key."""
     QUOTA = enum.auto()
 
 
@@ -186,6 +188,8 @@ class _Forward(BaseHTTPRequestHandler):
                 return 503, error % (b"SlowDown", b"Please reduce your request rate.")
             case Fault.DISABLED_KEY if self.command == "GET" and self.path.endswith(".parquet"):
                 return 400, error % (b"KMS.DisabledException", b"The key is disabled.")
+            case Fault.STALE_LIST if self.command == "GET" and self.path.endswith((".parquet", ".index")):
+                return 404, error % (b"NoSuchKey", b"The specified key does not exist.")
             case Fault.QUOTA if self.command == "PUT":
                 return 403, error % (b"QuotaExceeded", b"The bucket is full.")
             case Fault.PLAIN_404:

@@ -181,7 +181,8 @@ class Objects:
         if not self._withheld and (held := await self._held()):
             ref = random.choice(held)
             try:
-                await Bucket(ref.bucket).has(ref)
+                if not await Bucket(ref.bucket).has(ref) and ref.name in self._partition.timeline.files:
+                    self.found_lost(ref.name)
             except BucketTrouble as error:
                 self._withheld[ref.name] = str(error)
         self._require_none_withheld()
