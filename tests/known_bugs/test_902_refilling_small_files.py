@@ -1,44 +1,15 @@
-"""Three reasons why replacing a disk is slow after many resizes and restarts. None of these tests measures time."""
+"""Two reasons why a node has many small files after resizes and restarts."""
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 from kestrel.files.garbage import READER_ROUNDS, Collector, Verdicts
-from kestrel.files.holdings import Holding, Holdings
 from kestrel.storage.copies import Copies
 from kestrel.storage.store import FileStore
-from kestrel.timeline.files import FileRef
 from tests.known_bugs.expecting import known_bug, require
-from tests.simulator.loop import VirtualLoop
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
-
-
-@known_bug("bug 902: repairs go in rounds, and each waits for its slowest file")
-def test_one_slow_file_holds_up_no_other():
-    names = [f"0/{number}.parquet" for number in range(200)]
-    holding = Holding(refs={name: FileRef(name, "archive", 1000, b"", 1, 0, 1) for name in names})
-    seconds = iter([60])
-
-    async def ensure(ref, urgency):
-        return await asyncio.sleep(next(seconds, 0.01), True)
-
-    async def story():
-        holdings = Holdings(Mock(), Mock(), SimpleNamespace(ensure=ensure, has_room=lambda size: True))
-        holdings.of[0] = holding
-        for name in names:
-            holdings.lacks(name)
-        repairing = asyncio.create_task(holdings.repair())
-        await asyncio.sleep(30)
-        held_up = holdings.missing - 1
-        await asyncio.sleep(60)
-        assert repairing.cancel() and holdings.repaired == len(names)
-        require(not held_up, f"{held_up} files waited for one")
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        runner.run(story())
 
 
 @known_bug("bug 902: archives of different shares are never merged, even when no stripe has those shares any more")

@@ -26,6 +26,7 @@ class Rig:
         self.states = {}
         self.history_nodes = ()
         self.paused = self.deposed = False
+        self.level = 7
         self.number, self.observers, self.trouble = 0, [], Troubles("partition 0")
         self.timeline = Timeline(Settings(), exact_until=TODAY * DAY_MINUTES)
         self.settings, self.documents = self.timeline.settings, {}

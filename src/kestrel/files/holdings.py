@@ -5,11 +5,12 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections import deque
-from collections.abc import Awaitable, Iterable, Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
+from typing import TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,12 +21,14 @@ from kestrel.files.host import Host
 from kestrel.files.rereading import Reread, Rereader
 from kestrel.files.transfer import Suspect, Transfers, Urgency
 from kestrel.limits import MIB
-from kestrel.storage.copies import CHECKED_BYTES, Copies
+from kestrel.storage.copies import CHECKED_BYTES, CHUNK_BYTES, Copies
 from kestrel.storage.store import UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
 from kestrel.topics import topic
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 FORGET_ROUNDS = 6
 """A leader silent for this many listings of the store has nothing here any more, or will send its list again."""
@@ -175,16 +178,34 @@ class Holdings:
             self._work.clear()
             while self._suspects:
                 await _logged(self.check(self._suspects.popitem()[1]))
-            missing = [
-                (holding, name) for holding in self.of.values() for name in sorted(holding.missing, reverse=True)
-            ]
-            for start in range(0, len(missing), _REPAIRS_AT_ONCE):
-                if self._transfers.has_room(0):
-                    turn = missing[start : start + _REPAIRS_AT_ONCE]
-                    await asyncio.gather(*(_logged(self._restore(holding, name)) for holding, name in turn))
+            await self._in_turns(self._restore_small, self._small_batches())
+            await self._in_turns(self._restore, missing := self._missing())
             if any(holding.missing for holding in self.of.values()):
                 await asyncio.sleep(REPAIR_RETRY_S + len(missing) / 100)
                 self._work.set()
+
+    def _missing(self) -> list[FileRef]:
+        """The newest first."""
+        return [each.refs[name] for each in self.of.values() for name in sorted(each.missing, reverse=True)]
+
+    def _small_batches(self) -> Iterator[list[FileRef]]:
+        alike = defaultdict(list)
+        for ref in self._missing():
+            if ref.size <= CHUNK_BYTES:
+                alike[frozenset(ref.holders)].append(ref)
+        return (batch for refs in alike.values() for batch in _together(refs) if len(batch) > 1)
+
+    async def _in_turns(self, restore: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+        """A few at a time, and none waits for a slow one."""
+        remaining = iter(items)
+
+        async def take_turns() -> None:
+            for item in remaining:
+                if not self._transfers.has_room(0):
+                    return
+                await _logged(restore(item))
+
+        await asyncio.gather(*(take_turns() for _ in range(_REPAIRS_AT_ONCE)))
 
     async def scrub(self) -> None:
         """It reads evenly, a tenth of the time. Damage seldom comes alone, so a find starts a pass at full speed."""
@@ -221,10 +242,22 @@ class Holdings:
         unread = await self._rereader.unread(request, lambda: [*_together(holding.refs.values())])
         return unread + len(self.of.get(request.partition, holding).missing)
 
-    async def _restore(self, holding: Holding, name: str) -> None:
-        if ref := holding.refs.get(name):
+    async def _restore_small(self, refs: list[FileRef]) -> None:
+        """Only the absent ones. A copy that is here may prove intact, and those that don't come are tried singly."""
+        absent = set(await self._copies.run(self._copies.store.lacking, refs))
+        if wanted := [ref for ref in refs if ref.name in absent and self.ref(ref.name)]:
+            for name in await self._transfers.download_small(wanted):
+                self.repaired += 1
+                self._has(name)
+
+    async def _restore(self, missing: FileRef) -> None:
+        if ref := self.ref(missing.name):
             if await self._transfers.ensure(ref, Urgency.REPAIR):
                 self.repaired += 1
+            self._has(ref.name)
+
+    def _has(self, name: str) -> None:
+        if holding := self.of.get(partition_of_file(name)):
             holding.missing.discard(name)
 
     async def _assign(self, message: Assign) -> Assigned:

@@ -14,6 +14,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import (
     Damaged,
     KestrelError,
@@ -72,6 +73,14 @@ class ReadChunk(Struct, frozen=True):
     size: int = CHUNK_BYTES
 
 
+@levels.since(7)
+@topic(0x7D1E52A9)
+class ReadFiles(Struct, frozen=True):
+    """For a repair. The reply has, by name, the bytes of those small files that are intact there."""
+
+    refs: list[FileRef]
+
+
 @topic(0xE6A7B48F)
 class Store(Struct, frozen=True):
     """Get a verified, durable copy of each file, from `source` or its holders. The reply names those now held."""
@@ -114,6 +123,7 @@ class Transfers:
         self._silent: dict[str, float] = {}
         self._window = Window()
         node.network.handle(ReadChunk, self._serve)
+        node.network.handle(ReadFiles, self._serve_small)
         node.network.handle(Store, self._store)
 
     async def store_on(
@@ -157,6 +167,25 @@ class Transfers:
                 return False
         await self.download(ref, urgency, source)
         return True
+
+    async def download_small(self, refs: Sequence[FileRef]) -> set[str]:
+        """Repairs small files that have the same holders, in one message. Returns the names of those that it got.
+
+        Alone, each would take five turns of a thread, a call and two syncs, which cost far more than its bytes.
+        """
+        sources, size = set(refs[0].holders) - {self._node.name}, sum(ref.size for ref in refs)
+        if not (sources and self._node.view.level >= 7 and self.has_room(size)):
+            return set()
+        await self.pace(Urgency.REPAIR, size)
+        source, request = self._best_of(sources), ReadFiles(list(refs))
+        try:
+            contents = await self._node.network.call(source, request, dict[str, bytes], CHUNK_TIMEOUT_S, bulk=True)
+        except (Unreachable, Unconfirmed):
+            self._silent[source] = time.monotonic() + _SHUN_S
+            raise
+        await self._copies.run(self._copies.write_small, [ref for ref in refs if ref.name in contents], contents)
+        self.bytes_received += sum(map(len, contents.values()))
+        return set(contents)
 
     async def read(self, ref: FileRef, offset: int, urgency: Urgency, size: int = CHUNK_BYTES) -> memoryview:
         """One unverified chunk, from the first holder that gives it. `NotFound` says that `ref` may be out of date."""
@@ -247,6 +276,11 @@ class Transfers:
             chunk = await self._copies.read(request.ref, request.offset, request.size)
         await self._pace_briefly(request.urgency, len(chunk))
         return chunk
+
+    async def _serve_small(self, request: ReadFiles) -> dict[str, bytes]:
+        contents = await self._copies.run(self._copies.read_intact, request.refs)
+        await self._pace_briefly(Urgency.REPAIR, sum(map(len, contents.values())))
+        return contents
 
     async def _is_arriving(self, ref: FileRef) -> bool:
         with contextlib.suppress(Unavailable):

@@ -152,6 +152,15 @@ class Copies:
         """Blocks. Each file fits in a chunk."""
         return {ref.name: self._read(ref, 0) for ref in refs}
 
+    def read_intact(self, refs: Sequence[FileRef]) -> dict[str, bytes]:
+        """Blocks. `read_small`, without the files that are not plainly intact."""
+        contents = {}
+        for ref in refs:
+            with contextlib.suppress(NotFound, DamagedFile, UnreadableFile):
+                if Checksum(data := self._read(ref, 0)).digest() == ref.checksum:
+                    contents[ref.name] = data
+        return contents
+
     def doubtful(self, refs: Sequence[FileRef]) -> list[FileRef]:
         """Blocks. Those of some files that are not plainly intact. Each is within `CHECKED_BYTES`."""
         found = list(refs)
