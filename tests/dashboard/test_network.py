@@ -47,6 +47,23 @@ def test_traffic_is_added_up_and_leads_to_each_dashboard(cluster, visit):
     assert "kst1" not in page.evaluate("JSON.stringify(sessionStorage)")
 
 
+def test_a_small_advertiser_is_found_by_name_and_an_outage_leaves_the_last_figures(cluster, visit):
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    page.route("**/v1/breakdown?*", lambda route: route.continue_(url=route.request.url.replace("top=1000", "top=1")))
+    press(page, "24 hours")
+    expect(column(page, "traffic")).to_have_text(["earlier"])
+    page.get_by_label("Search advertisers").fill("sma")
+    expect(page.locator("#traffic .empty")).to_contain_text("type its whole name")
+    page.get_by_label("Search advertisers").fill("small")
+    expect(column(page, "traffic")).to_have_text(["small"])
+
+    page.route("**/v1/breakdown?*", lambda route: route.fulfill(status=503, json={"detail": "a stripe is down"}))
+    page.get_by_label("Search advertisers").fill("")
+    expect(page.locator("#traffic-note")).to_contain_text("Not up to date: a stripe is down.")
+    expect(page.locator("#traffic-total dd").first).to_have_text("28")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_an_advertiser_is_broken_down_and_saved(cluster, visit):
     page = visit(cluster, "/admin", options=PHONE, token=cluster.admin_token)
     press(page.locator("#traffic tr", has_text=ODD), "Break down")

@@ -217,6 +217,18 @@ def test_a_problem_of_many_partitions_that_has_no_other_cause_is_spelt_out_once(
     expect(page.get_by_text("Check the clocks.").filter(visible=True)).to_be_in_viewport(ratio=1)
 
 
+def test_a_dead_stripe_sets_its_partition_apart_from_those_that_only_lack_a_copy(cluster, visit):
+    status = cluster.status()
+    degraded = status["partitions"][0] | {"state": "degraded"}
+    stripe = {"stripe": 1025, "state": "unavailable", "leader": None, "term": 1, "replicas": [], "events_per_s": 0}
+    status["partitions"] = [degraded | {"partition": 0}, degraded | {"partition": 1, "stripes": [stripe]}]
+    status["nodes"][0]["state"] = "starting"
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    page.route("**/v1/status*", lambda route: route.fulfill(json=status))
+    expect(column(page, "partitions", 1)).to_have_text(["stripe down", "degraded"])
+    expect(column(page, "nodes", 1).first).to_have_text("not ready")
+
+
 def test_thousands_of_nodes_fit_on_a_phone(cluster, visit):
     """The status is a real one, multiplied."""
     status = cluster.status()

@@ -64,7 +64,11 @@ def test_spend_and_an_invoice_include_added_types(cluster, dashboard):
     board = dashboard(cluster, "shop", range="1h")
     board.expect_tiles(clicks="2", spend="$12.00")
     press(board.page, "Invoices")
-    expect(column(board.page, "invoice-lines", 6)).to_have_text(["conversion: 2; conversion costs 5 each"])
+    expect(board.page.locator("#invoice-types tbody td")).to_have_text(
+        ["c1", "conversion", "2", "\N{EN DASH}", "\N{EN DASH}", "$5.00", "\N{EN DASH}", "$10.00"]
+    )
+    line, *_ = board.csv("invoice")
+    assert [line[f"conversion_{name}"] for name in ("count", "each", "amount")] == ["2", "5", "10"]
 
 
 def test_traffic_before_the_first_rates_is_free(cluster, dashboard):

@@ -124,7 +124,8 @@ def test_a_sum_for_one_advertiser_tells_the_others_nothing_false(quick, dashboar
     expect(share.page.locator("#replays")).to_contain_text("changed some of your past sums")
     assert ok(quick.get("/v1/epoch-notes?advertiser=flat")) == {"notes": {}, "replays": {}}
     flat = dashboard(quick, "flat", view="invoices", invoice=issue(quick, "flat", start))
-    expect(column(flat.page, "invoice-lines", 6)).to_have_text(["conversion: 15; conversion costs 2 each"])
+    expect(flat.page.locator("#invoice-types tbody tr").filter(has_text="conversion")).to_contain_text("15")
+    expect(column(flat.page, "invoice-types", 7).first).to_have_text("$30.00")
 
 
 def test_money_has_the_decimals_of_invoices_where_the_browser_knows_others(quick, visit, dashboard):
@@ -164,6 +165,17 @@ def test_an_adjustment_names_a_backdated_price_of_a_type(cluster, dashboard):
     expect(board.page.locator("#invoice-adjustments")).to_contain_text("conversion costs 7 each")
 
 
+def test_an_adjustment_names_a_backdated_price_of_a_click(cluster, dashboard):
+    start, others = minutes_ago(600), {"conversion": {"each": "5"}}
+    set_rates(cluster, "clicked", cpc="1", prices=others)
+    save(cluster, events(2, "clicked", type="click", time=start))
+    issue(cluster, "clicked", start)
+    set_rates(cluster, "clicked", cpc="1.5", prices=others, **{"from": start})
+    board = dashboard(cluster, "clicked", view="invoices", invoice=issue(cluster, "clicked", start + MINUTE))
+    expect(column(board.page, "invoice-adjustments", 6)).to_have_text(["a click costs 1.5"])
+    assert [each["prices_now"] for each in board.csv("invoice") if each["row"] == "adjustment"] == ["a click costs 1.5"]
+
+
 def test_epochs_name_their_sums_and_views_and_what_happens_to_older_minutes(quick, visit):
     start, page = minutes_ago(600), visit(quick, "/admin", token=quick.admin_token)
     older = order(quick, add={"block_users": [f"user-{n}" for n in range(1000)]})
@@ -171,6 +183,9 @@ def test_epochs_name_their_sums_and_views_and_what_happens_to_older_minutes(quic
     expect(row(page, summing)).to_contain_text("sum of conversion: none → revenueview geo: none → country")
     undo = order(quick, "staged", undo=older, activate=False)
     expect(row(page, undo)).to_contain_text("sum of conversion: revenue → none")
+    press(row(page, undo), "Preview")
+    expect(page.locator("#preview-measures")).to_contain_text("It ends or changes the sum of conversion, the view geo")
+    page.locator("#close-preview").click()
     ok(quick.post(f"/v1/epochs/{undo}/cancel"))
     whole = order(quick, "staged", rules={"block_users": ["u"]}, replay_from=start, activate=False)
     expect(row(page, whole)).to_contain_text("block_users")

@@ -57,6 +57,7 @@ def test_each_type_has_its_events_its_sum_and_its_spend(cluster, dashboard):
     )
     press(board.page, "conversion")
     expect(board.page.locator("#chart-title")).to_have_text("conversion events by minute")
+    expect(column(board.page, "campaigns", 6)).to_have_text(["2", "0"])
     press(board.page.locator("#campaigns"), "c1")
     expect(column(board.page, "types")).to_have_text(["impression", "click"])
     saved = {row["campaign"]: (row["impression_sum"], row["conversion_count"]) for row in board.csv("table")}
@@ -83,6 +84,13 @@ def test_a_view_has_a_table_and_a_chart_and_says_which_minutes_it_covers(cluster
     ]
     page.get_by_label("Search the view").fill("fr")
     expect(column(page, "view-keys")).to_have_text(["<b>FR"])
+    page.get_by_label("Search the view").fill("phone")
+    expect(column(page, "view-keys")).to_have_text(["DE"])
+    page.get_by_label("Search the view").fill("Not given")
+    expect(column(page, "view-keys")).to_have_text(["<b>FR"])
+    with page.expect_download() as download:
+        press(page, "Save the view as CSV")
+    assert download.value.suggested_filename.startswith("kestrel_shop_geo_")
     press(page, "own")
     press(page.locator("#campaigns"), "c2")
     expect(column(page, "view-keys")).to_have_text(["c2"])
@@ -103,6 +111,19 @@ def test_a_view_whose_minutes_all_overflowed_does_not_deny_its_events(cluster, d
     page = dashboard(cluster, "crowded").page
     expect(page.locator("#view-coverage")).to_contain_text("Some minutes had too many keys")
     expect(page.locator("#view-keys .empty")).to_have_text("This view lists no keys in this range.")
+    expect(column(page, "view-keys")).to_have_text(["All other keys"])
+    expect(column(page, "view-keys", 2)).to_have_text(["10,001"])
+
+
+def test_a_search_looks_at_the_values_of_a_key_and_not_at_its_json(cluster):
+    save(cluster, events(1, "screens", country='55" wall', device="a") + events(1, "screens", country="kiosk"))
+    query = {"advertiser": "screens", "view": "geo", "from": minutes_ago(2), "to": minutes_ago(-1), "step": "total"}
+
+    def found(search):
+        (window,) = cluster.get("/v1/counts", query | {"top": 9, "search": search}).json()["windows"]
+        return [row["key"][0] for row in window["rows"]]
+
+    assert [found(each) for each in ('55"', '"', ",", "[", "null")] == [['55" wall'], ['55" wall'], [], [], ["kiosk"]]
 
 
 def test_operators_see_which_sums_and_views_an_epoch_added(cluster, visit):

@@ -227,7 +227,7 @@ def _choose(query: Query, fields: tuple[str, ...], scans: dict[Space, Scan], mos
         total = total * np.fromiter((is_wanted(key[skipped:].decode()) for key in keys), np.bool_, len(total))
     if query.top is None:
         return _Ranking({keys[at][skipped:]: 0 for at in np.flatnonzero(total).tolist()}, None, totals)
-    chosen, ranked = top.choose(keys, total, query.top)
+    chosen, ranked = top.choose(keys, total, query.top, bool(query.view))
     if query.top.names is not None:
         return _Ranking(dict.fromkeys(map(str.encode, query.top.names), 0), ranked, totals)
     names = (key[skipped:] for key in chosen)

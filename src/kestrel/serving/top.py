@@ -13,11 +13,12 @@ from kestrel.serving.render import NO_OTHERS, Tally, decode_campaigns, with_othe
 from kestrel.serving.windows import Top
 
 
-def choose(keys: Sequence[bytes], events: Integers, top: Top) -> tuple[list[bytes], int]:
+def choose(keys: Sequence[bytes], events: Integers, top: Top, of_view: bool = False) -> tuple[list[bytes], int]:
     """The keys that `top` keeps, and how many were ranked. A key is a campaign's name, or a block's key for it."""
     ranked = np.flatnonzero(events)
     if search := top.search.casefold():
-        names = (keys[number].rpartition(SEPARATOR)[2].decode().casefold() for number in ranked.tolist())
+        text_of = _values_of if of_view else bytes.decode
+        names = (text_of(keys[number].rpartition(SEPARATOR)[2]).casefold() for number in ranked.tolist())
         ranked = ranked[np.fromiter((search in name for name in names), np.bool_, len(ranked))]
     wanted, candidates = top.offset + top.count, ranked
     if not top.count:
@@ -26,6 +27,11 @@ def choose(keys: Sequence[bytes], events: Integers, top: Top) -> tuple[list[byte
         candidates = ranked[events[ranked] >= np.partition(events[ranked], -wanted)[-wanted]]
     order = zip((-events[candidates]).tolist(), map(keys.__getitem__, candidates.tolist()), strict=True)
     return [key for _, key in heapq.nsmallest(min(wanted, len(ranked)), order)[top.offset :]], len(ranked)
+
+
+def _values_of(key: bytes) -> str:
+    """A view's key is a JSON array. A search looks at each of its values, and reads a missing one as `null`."""
+    return "\0".join(["null" if value is None else value for value in msgspec.json.decode(key)])
 
 
 def cut(texts: list[bytes], top: Top) -> tuple[list[bytes], int]:

@@ -3,6 +3,8 @@ import { NONE, bytes, count, duration, sentence, shortPercent } from "../shared/
 import { Table, numeric } from "../shared/table.js";
 import { stateBadge, urgency } from "./overview.js";
 
+/** The API's "starting" also covers a node that has run for long, and holds a log that has no leader. */
+const stateOf = ({ state }) => (state === "starting" ? "not ready" : state);
 const reporting = ({ state }) => !["down", "gone", "stopped", "unknown"].includes(state);
 const reported = (title, field, show) => numeric(title, field, (value, row) => (reporting(row) ? show(value) : NONE));
 const held = (title, field) => ({ title, kind: "number", value: (row) => row[field].length, show: count });
@@ -43,7 +45,7 @@ export function nodeTable(api, order) {
   const actions = (draining, { name }) =>
     button(draining ? "Undrain" : "Drain", () => (draining ? undrain : drain)(name), { class: "link" });
   const state = (_, row) => [
-    stateBadge(row.state),
+    stateBadge(stateOf(row)),
     row.draining && !reporting(row) && row.state !== "stopped" && stateBadge("draining"),
     !reporting(row) && row.silent_ms > 0 && duration(row.silent_ms),
     Boolean(row.slow) && `slow ${row.slow}`,
@@ -51,14 +53,14 @@ export function nodeTable(api, order) {
   const table = new Table(byId("nodes"), {
     label: "Nodes",
     key: (row) => row.name,
-    words: (row) => [row.name, row.state, row.machine, row.zone, row.release, ...row.roles].join(" "),
+    words: (row) => [row.name, stateOf(row), row.machine, row.zone, row.release, ...row.roles].join(" "),
     search: byId("search-nodes"),
     pageSize: 10,
     sortBy: 1,
     empty: "No node has reported.",
     columns: [
       { title: "Node", value: (row) => row.name },
-      { title: "State", value: (row) => `${urgency(row.state)} ${row.name}`, show: state },
+      { title: "State", value: (row) => `${urgency(stateOf(row))} ${row.name}`, show: state },
       { title: "Machine", value: (row) => [row.zone, row.machine].filter(Boolean).join(" / ") },
       { title: "Roles", value: (row) => row.roles.join(", ") },
       { title: "Release", value: (row) => row.release || NONE },

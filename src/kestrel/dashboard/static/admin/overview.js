@@ -5,8 +5,8 @@ import { NONE, count, duration, plural } from "../shared/format.js";
 
 const TONES = {
   good: ["healthy", "up", "active", "leader", "standby", "follower"],
-  warn: ["degraded", "warning", "forming", "starting", "draining", "joining", "unknown", "paused", "staged"],
-  bad: ["unavailable", "critical", "down", "gone", "failed"],
+  warn: ["degraded", "warning", "forming", "not ready", "draining", "joining", "unknown", "paused", "staged"],
+  bad: ["unavailable", "stripe down", "critical", "down", "gone", "failed"],
 };
 const WORK_LISTED = 6;
 
@@ -31,13 +31,13 @@ export function showOverview({ state, summary, coordinator, background, partitio
     ? `exact before ${times.minute(summary.exact_until)} UTC`
     : led && "of the partitions that report";
   const missing = nodes_up + nodes_stopped < nodes;
-  const pending = led && `${count(summary.pending_events)} pending`;
+  const pending = led && `with resends; ${count(summary.pending_events)} pending`;
   fill(
     byId("summary"),
     tile("Cluster", ...verdict(state, served, coordinator)),
     tile("Nodes up", share(nodes_up, nodes), `on ${plural(summary.machines, "machine")}`, missing && "warn"),
     tile("Partitions", share(served, partitions), "available", served < partitions && "bad"),
-    tile("Events a second", led ? count(summary.events_per_s) : NONE, pending),
+    tile("Events received a second", led ? count(summary.events_per_s) : NONE, pending),
     tile("Highest lag", led ? duration(summary.lag_ms) : NONE, exact),
     tile("Missing copies", count(missing_copies), "of logs and files", missing_copies > 0 && "warn"),
   );

@@ -15,12 +15,16 @@ const troubledStripes = (row) =>
     .filter(({ state }) => ["bad", "warn"].includes(toneOf(state)))
     .map(({ stripe, state }) => badge(`stripe ${stripe} ${state}`, toneOf(state)));
 
+/** A partition with a dead stripe has only stale answers, though the API calls it "degraded". */
+const stateOf = (row) =>
+  row.state === "degraded" && row.stripes?.some(({ state }) => state === "unavailable") ? "stripe down" : row.state;
+
 const nodesOf = ({ replicas }) => replicas.map(({ node }) => node).join(" ");
 
 const stateColumn = (id) => ({
   title: "State",
-  value: (row) => `${urgency(row.state)} ${row[id]}`,
-  show: (_, row) => stateBadge(row.state),
+  value: (row) => `${urgency(stateOf(row))} ${row[id]}`,
+  show: (_, row) => stateBadge(stateOf(row)),
 });
 const replicasColumn = {
   title: "Replicas",
@@ -60,7 +64,7 @@ const partitionTable = () =>
   new Table(byId("partitions"), {
     label: "Partitions",
     key: (row) => String(row.partition),
-    words: (row) => `${row.partition} ${row.state} ${nodesOf(row)}`,
+    words: (row) => `${row.partition} ${stateOf(row)} ${nodesOf(row)}`,
     search: byId("search-partitions"),
     pageSize: 10,
     sortBy: 1,

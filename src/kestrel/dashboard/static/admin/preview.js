@@ -30,7 +30,11 @@ const typeColumns = (rows, show) =>
 /** Their total, such as "5 impressions, 1 click and 2 of type conversion". */
 function inWords(rows) {
   const total = (value) => rows.reduce((sum, row) => sum + value(row), 0);
-  const builtIn = (noun) => plural(total((row) => row[`${noun}s`]), noun);
+  const builtIn = (noun) =>
+    plural(
+      total((row) => row[`${noun}s`]),
+      noun,
+    );
   const added = (type) => `${count(total((row) => eventsOf(row, type)))} of type ${type}`;
   const parts = [...["impression", "click"].map(builtIn), ...addedTypes(rows).map(added)];
   return `${parts.slice(0, -1).join(", ")} and ${parts.at(-1)}`;
@@ -72,13 +76,15 @@ export async function stakesOf(api, times, { epoch, state, replay_from: from }, 
   }
 }
 
-export async function showPreview(api, times, { epoch, replay_from: from }, overtaken) {
+export async function showPreview(api, times, { epoch, replay_from: from }, overtaken, endedMeasures) {
   const dialog = byId("preview");
   const wanted = new AbortController();
   dialog.onclose = () => wanted.abort();
   byId("close-preview").onclick = () => dialog.close();
   fill(byId("preview-title"), `What epoch ${epoch} would change`);
   fill(byId("preview-note"), "Comparing its counts with the current ones…");
+  fill(byId("preview-measures"), endedMeasures);
+  byId("preview-measures").hidden = !endedMeasures;
   fill(byId("preview-total"));
   fill(byId("preview-advertisers"));
   fill(byId("preview-rules"));

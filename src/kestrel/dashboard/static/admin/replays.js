@@ -7,7 +7,7 @@ import { Table } from "../shared/table.js";
 import { draftEpoch } from "./draft.js";
 import { stateBadge } from "./overview.js";
 import { showPreview, stakesOf } from "./preview.js";
-import { briefDifference, pastDifference, showRules } from "./rules.js";
+import { briefDifference, endedMeasures, pastDifference, showRules } from "./rules.js";
 
 const ONE_AT_A_TIME = "Only one replay at a time may be unfinished";
 const OVERTAKEN =
@@ -135,7 +135,8 @@ export class Replays {
     const toggle = state === "paused" ? "Resume" : "Pause";
     const settling = { "aria-disabled": this.#settling.has(epoch) && "true" };
     const isPausedStaged = state === "paused" && !activated && row.events_done === row.events_total;
-    const preview = () => showPreview(this.#api, this.#times, row, this.#isOvertaken(row));
+    const ended = endedMeasures(this.#baseOf(row), row);
+    const preview = () => showPreview(this.#api, this.#times, row, this.#isOvertaken(row), ended);
     return [
       rules,
       button(toggle, () => this.#toggle(epoch, toggle.toLowerCase()), settling),
@@ -170,7 +171,7 @@ export class Replays {
       : "";
     const question = {
       title: `Activate epoch ${epoch}?`,
-      text: `${history}${reach} Only a further epoch can undo it.`,
+      text: `${history}${reach} ${endedMeasures(this.#baseOf(row), row)} Only a further epoch can undo it.`,
       verb: "Activate",
       stakes: (signal, meanwhile) => stakesOf(this.#api, this.#times, row, overtaken, signal, meanwhile),
     };

@@ -50,6 +50,19 @@ function difference(before, after, most) {
   });
 }
 
+/** In words, the sums and views that an epoch would end or change. Empty if there are none. */
+export function endedMeasures(base, { sums, views, past_changes: past }) {
+  const changed = (noun, before, after) =>
+    Object.keys(before ?? {})
+      .filter((name) => String(before[name]) !== String(after?.[name]))
+      .map((name) => `${noun} ${name}`);
+  const replayed = (past ?? []).filter(({ rule, change }) => change !== "added" && /^(sum of|view) /.test(rule));
+  const ended = [...changed("sum of", base?.sums, sums), ...changed("view", base?.views, views)];
+  const names = [...new Set([...ended, ...replayed.map(({ rule }) => rule)])];
+  const billed = names.some((name) => name.startsWith("sum")) ? " That changes what a price of such a sum bills." : "";
+  return names.length ? `It ends or changes the ${names.join(", the ")}.${billed}` : "";
+}
+
 /** For the table. The list of epochs leaves out long lists, so then there are only their sizes. */
 export function briefDifference(base, epoch) {
   if (epoch.rules && (!base || base.rules)) {

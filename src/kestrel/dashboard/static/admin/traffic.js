@@ -19,6 +19,9 @@ export class Traffic {
   #table;
   #minutes;
   #rows = null;
+  #hasMore = false;
+  /** What the note says of the figures on screen. Null if there are none. */
+  #dated = null;
 
   /** `clock()` gives the cluster's time, since the browser's may be wrong. */
   constructor(api, times, clock, breakDown) {
@@ -47,6 +50,10 @@ export class Traffic {
       pageSize: 5,
       sortBy: 1,
       empty: "No advertiser had traffic.",
+      unmatched: () =>
+        this.#hasMore
+          ? `Nothing matches among the ${count(TOP)} largest. To find a smaller advertiser, type its whole name.`
+          : "Nothing matches the search.",
       columns: [
         { title: "Advertiser", kind: "name", value: (row) => row.advertiser, show: dashboardLink },
         ...COUNT_COLUMNS,
@@ -56,8 +63,9 @@ export class Traffic {
     const hurry = repeat(
       () => POLL_MS,
       () => this.#read(),
-      (error) => this.#blank(sentence(`not counted: ${error.message}`)),
+      (error) => this.#fail(error),
     );
+    search.addEventListener("input", () => this.#hasMore && hurry());
     const redirectLinks = async () => {
       const before = root;
       root = await api.rootOfPages();
@@ -74,7 +82,15 @@ export class Traffic {
     }
   }
 
+  /** One dead log stops the whole count, so the last figures stay, and turn grey. */
+  #fail({ message }) {
+    if (!this.#dated) return this.#blank(sentence(`not counted: ${message}`));
+    byId("traffic-figures").classList.add("outdated");
+    fill(byId("traffic-note"), `${this.#dated} ${sentence(`not up to date: ${message}`)}`);
+  }
+
   #blank(note) {
+    this.#dated = null;
     byId("traffic-figures").hidden = true;
     fill(byId("traffic-note"), note);
   }
@@ -83,13 +99,20 @@ export class Traffic {
     const minutes = this.#minutes;
     const range = lastMinutes(minutes, await this.#clock());
     const answer = await this.#api.get("/v1/breakdown", { ...range, by: "advertiser", top: TOP });
-    if (minutes === this.#minutes) this.#show(range, answer);
+    const advertiser = byId("search-traffic").value.trim();
+    const isUnlisted = advertiser && events(answer.other) && !answer.rows.some((row) => row.advertiser === advertiser);
+    const smaller = isUnlisted
+      ? await this.#api.get("/v1/breakdown", { ...range, by: "advertiser", advertiser })
+      : null;
+    if (minutes === this.#minutes) this.#show(range, answer, smaller?.rows ?? []);
   }
 
-  #show({ from }, answer) {
+  #show({ from }, answer, searched) {
     const [total, more] = [totalOf(answer), events(answer.other) > 0];
     const [since, asOf] = [this.#times.dayAndMinute(from), this.#times.second(answer.as_of)];
-    fill(byId("traffic-note"), `Since ${since} UTC, as of ${asOf}. Provisional.`);
+    [this.#dated, this.#hasMore] = [`Since ${since} UTC, as of ${asOf}.`, more];
+    fill(byId("traffic-note"), `${this.#dated} Provisional.`);
+    byId("traffic-figures").classList.remove("outdated");
     fill(
       byId("traffic-total"),
       fact("Impressions", count(total.impressions)),
@@ -97,7 +120,7 @@ export class Traffic {
       fact("Filtered", count(total.filtered)),
       fact("Advertisers", more ? `Over ${count(TOP)}` : count(answer.rows.length)),
     );
-    this.#rows = answer.rows;
+    this.#rows = [...answer.rows, ...searched];
     this.#table.show(this.#rows);
     byId("traffic-figures").hidden = false;
   }

@@ -3,8 +3,8 @@
 import { byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { billed, count, digitsOf, moneyIn, signed } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
+import { pricesOf, typeChanges, typeCsvColumns, typeTableColumns, typesOfLine } from "./billed.js";
 import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
-import { isAdded } from "./types.js";
 
 const CAUSES = { amendment: "late events", epoch: "new rules", rates: "new prices" };
 const COLUMNS = [
@@ -20,26 +20,7 @@ const unread = ({ notices }, line) => !notices && line.causes?.includes("epoch")
 const priceOf = ({ rates }, line, name) =>
   line.unpriced ? "0" : (line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name]);
 
-/** A line's added and summed types and their prices, in words. Its amount includes them. */
-function typesOf({ types = {}, causes, prices: own, lines = [{ prices: own }] }) {
-  // An adjustment's prices are those of the `lines` that its campaign would be billed now.
-  const prices = lines.flatMap((line) => Object.entries(line.prices ?? {}));
-  // Beside an adjustment, a sum reads as its reason. It can have been one without a price now only if that has gone.
-  const showsAnySum = !causes || causes.includes("rates") || !lines.length;
-  const counted = Object.entries(types).flatMap(([name, each]) => {
-    const sumHasPrice = prices.some(([type, price]) => type === name && price.of_sum);
-    const sum = each.sum && (sumHasPrice || (showsAnySum && Number(each.sum))) ? `, sum ${each.sum}` : "";
-    const missing = sumHasPrice && each.missing ? `, ${each.missing} without a value` : "";
-    return sum || isAdded(name) ? `${name}: ${each.count}${sum}${missing}` : [];
-  });
-  const priced = prices.map(([name, { each, of_sum }]) => {
-    const parts = [each && `${each} each`, of_sum && `${of_sum} times its sum`];
-    return `${name} costs ${parts.filter(Boolean).join(" plus ")}`;
-  });
-  return [...counted, ...new Set(priced)].join("; ");
-}
-
-const typesColumn = (rows) => (rows.some(typesOf) ? [{ title: "By type", kind: "words", value: typesOf }] : []);
+const inWords = (title, rows, value) => (rows.some(value) ? [{ title, kind: "words", value }] : []);
 
 export const isCredit = ({ total }) => Number(total) < 0;
 
@@ -98,14 +79,16 @@ export function showInvoice(invoice, times, whole) {
     key: (line) => `${line.cpm} ${line.cpc} ${JSON.stringify(line.prices)} ${line.campaign}`,
     sortBy: 3,
     empty: "There was no billable traffic in this period.",
-    columns: [
-      campaign,
-      ...figures(count),
-      priced("Per 1,000 impressions", "cpm"),
-      priced("Per click", "cpc"),
-      ...typesColumn(lines),
-    ],
+    columns: [campaign, ...figures(count), priced("Per 1,000 impressions", "cpm"), priced("Per click", "cpc")],
   }).show(lines);
+  const types = lines.flatMap(typesOfLine).map((row, place) => ({ ...row, place }));
+  byId("invoice-by-type").hidden = !types.length;
+  new Table(byId("invoice-types"), {
+    ...paging,
+    label: "By type",
+    key: (row) => String(row.place),
+    columns: typeTableColumns(price),
+  }).show(types);
   new Table(byId("invoice-adjustments"), {
     ...paging,
     label: "Adjustments",
@@ -115,33 +98,36 @@ export function showInvoice(invoice, times, whole) {
       campaign,
       { title: "Corrects invoice", kind: "words", value: (line) => line.from, show: corrected },
       ...figures(signed),
-      ...typesColumn(adjustments),
+      ...inWords("By type", adjustments, typeChanges),
       { title: "Because of", kind: "words", value: causesOf, show: explained },
+      ...inWords("Prices now", adjustments, pricesOf),
     ],
   }).show(adjustments);
 }
 
 export function saveInvoice(invoice, times) {
   const { id, advertiser, currency, lines, adjustments } = invoice;
-  const columns = [...lines, ...adjustments].some(typesOf) ? [...COLUMNS, "by_type"] : COLUMNS;
+  const types = typeCsvColumns(lines, adjustments);
+  const columns = adjustments.some(pricesOf) ? [...COLUMNS, "prices_now"] : COLUMNS;
   const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }, elsewhere = {}) => {
     const when = { local_start: localTime(times, from), local_end: localTime(times, to), time_zone: times.zone };
     const cells = { ...given, ...when, invoice: id, advertiser, row: kind, amount: decimal(amount), currency };
-    return columns.map((name) => (name === "by_type" ? typesOf(given) : (elsewhere[name] ?? cells[name])));
+    return [...columns.map((name) => elsewhere[name] ?? cells[name]), ...types.map(([, read]) => read(given.source))];
   };
   const prices = (line) => ({ cpm: priceOf(invoice, line, "cpm"), cpc: priceOf(invoice, line, "cpc") });
   const reasons = (line) => ({
     corrects_invoice: line.invoice,
     because_of: causesOf(line),
+    prices_now: pricesOf(line),
     notice: unread(invoice, line) || noticesOf(invoice, line).join(" "),
   });
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],
     [
-      columns,
-      ...lines.map((line) => row("line", { ...line, ...prices(line) })),
+      [...columns, ...types.map(([name]) => name)],
+      ...lines.map((line) => row("line", { ...line, ...prices(line), source: line })),
       row("subtotal of lines", { amount: subtotal(invoice, lines) }),
-      ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line) })),
+      ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line), source: line })),
       row("subtotal of adjustments", { amount: subtotal(invoice, adjustments) }),
       row(isCredit(invoice) ? "total (credit)" : "total", { amount: invoice.total }),
       ...(invoice.incomplete ?? []).map((range) => row("incomplete: records were lost", { ...range, amount: "" })),

@@ -72,18 +72,7 @@ export class Traffic {
     );
     fill(byId("tiles"), this.#tiles);
     this.#chart = new Chart(byId("chart"), account.times, (window, pin) => this.#point(window?.start ?? null, pin));
-    this.#table = new Table(byId("campaigns"), {
-      label: "Campaigns",
-      key: (row) => row.campaign,
-      search: byId("search"),
-      searched: () => this.#ranking.active,
-      sortBy: 1,
-      empty: "No campaign has had traffic in this range.",
-      columns: [
-        { title: "Campaign", kind: "name", value: (row) => row.campaign, show: (name) => this.#campaignLink(name) },
-        ...this.#measures.map(({ title, value, show }) => ({ title, kind: "number", value, show })),
-      ],
-    });
+    this.#makeTable();
     byId("all-campaigns").onclick = () => (this.#narrow(null), byId("chart").focus());
     byId("search").addEventListener("input", ({ target }) => amendFragment({ search: target.value || null }));
     byId("search").value = fragment().get("search") ?? "";
@@ -114,8 +103,28 @@ export class Traffic {
     return this.#ranking.active ? this.#ranking.ledger : this.#ledger;
   }
 
+  /** An added type that is chosen gets a column. A table's columns are fixed, so that takes a new one. */
+  #makeTable() {
+    const measures = [...new Set([...this.#measures, this.#measure])];
+    this.#table?.detach();
+    this.#table = new Table(byId("campaigns"), {
+      label: "Campaigns",
+      key: (row) => row.campaign,
+      search: byId("search"),
+      searched: () => this.#ranking.active,
+      sortBy: measures.length > this.#measures.length ? measures.length : 1,
+      empty: "No campaign has had traffic in this range.",
+      columns: [
+        { title: "Campaign", kind: "name", value: (row) => row.campaign, show: (name) => this.#campaignLink(name) },
+        ...measures.map(({ title, value, show }) => ({ title, kind: "number", value, show })),
+      ],
+    });
+  }
+
   #choose(measure) {
+    const hasOtherColumns = [this.#measure, measure].some((each) => !this.#measures.includes(each));
     this.#measure = measure;
+    if (hasOtherColumns) this.#makeTable();
     amendFragment({ show: measure.id });
     this.#draw();
   }

@@ -16,10 +16,11 @@ const LIST_MS = 15_000;
 const COLOURS = ["key-1", "key-2", "key-3", "key-4", "key-5", "key-other"];
 /** The most keys that a file holds. One minute has at most this many. */
 const SAVED = 10_000;
+const NOT_GIVEN = "not given";
 const NO_COUNTS = { impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0 };
 
 const rowOf = (counts) => ({ ...counts, id: JSON.stringify(counts.key), byType: byTypeOf(counts) });
-const partOf = (value) => (value == null ? element("span", { class: "muted" }, "not given") : foreign(value));
+const partOf = (value) => (value == null ? element("span", { class: "muted" }, NOT_GIVEN) : foreign(value));
 const nameOf = (key) => key.flatMap((value, index) => [index > 0 && " · ", partOf(value)]);
 
 export class Views {
@@ -119,7 +120,8 @@ export class Views {
     const { api, advertiser, cursor, times } = this.#account;
     const { name: view, fields, start: from, end: to } = this.#stretch;
     const campaign = fields.includes("campaign") ? this.#shown.campaign : null;
-    const scope = { advertiser, view, campaign, from, to, search: this.#search, tz: times.zone };
+    const search = this.#search?.toLowerCase() === NOT_GIVEN ? "null" : this.#search;
+    const scope = { advertiser, view, campaign, from, to, search, tz: times.zone };
     return api.get("/v1/counts", { ...scope, after: this.#answers?.total.cursor ?? cursor.after, ...query });
   }
 
@@ -137,7 +139,9 @@ export class Views {
     if (!this.#isShown) return;
     const rows = this.#answers?.total.windows[0].rows.map(rowOf) ?? null;
     const { fields, start, end } = this.#stretch;
-    this.#tableFor(fields, typesIn(rows ?? [])).show(start < end ? rows : []);
+    const other = rows && start < end && !this.#search ? rowOf(this.#answers.total.windows[0].other) : null;
+    const rest = other?.byType.size ? other : null;
+    this.#tableFor(fields, typesIn([...(rows ?? []), ...(rest ? [rest] : [])])).show(start < end ? rows : [], rest);
     byId("views-card").classList.toggle("outdated", Boolean(this.#error || this.#answers?.total.stale));
     byId("save-view").disabled = !rows;
     fill(byId("view-coverage"), this.#coverage());
@@ -173,8 +177,8 @@ export class Views {
     const part = (title, at) => ({
       title,
       kind: "name",
-      value: ({ key }) => key[at] ?? "",
-      show: (_, row) => partOf(row.key[at]),
+      value: ({ key }) => key?.[at] ?? "",
+      show: (_, { key }) => (key ? partOf(key[at]) : at === 0 && element("em", {}, "All other keys")),
     });
     return (this.#table = new Table(byId("view-keys"), {
       label: "Keys of the view",
@@ -227,8 +231,9 @@ export class Views {
   }
 
   async #save() {
+    const view = this.#chosen;
     const answer = await this.#get({ step: "total", top: SAVED });
     const [{ rows, other }] = answer.windows;
-    saveView(this.#account, answer, [...rows, other].map(rowOf));
+    saveView(this.#account, { ...answer, view }, [...rows, other].map(rowOf));
   }
 }

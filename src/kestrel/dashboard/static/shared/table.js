@@ -11,11 +11,13 @@ const caseless = (text) => text.toLowerCase().toUpperCase();
 /**
  * A column has a `title`, a `value(row)` to sort by, and optionally `show(value, row)` and a `kind`: "number" or
  * "name". `key(row)` identifies a row from one update to the next. `words(row)` is what a search looks through.
- * While `searched()` is true, the server has already applied the search to the rows.
+ * While `searched()` is true, the server has already applied the search to the rows. `unmatched()` is said when
+ * it finds nothing.
  */
 export class Table {
   #options;
   #rows = null;
+  #rest = null;
   #lines = new Map();
   #page = 0;
   #sort;
@@ -44,16 +46,24 @@ export class Table {
     const head = element("thead", {}, element("tr", {}, this.#heads));
     const table = element("table", { "aria-label": label }, head, this.#body);
     parent.replaceChildren(element("div", { class: "scroller" }, table), this.#note, this.#pager);
-    search?.addEventListener("input", () => {
-      this.#page = 0;
-      this.show(this.#rows);
-    });
+    search?.addEventListener("input", this.#searchAgain);
     this.show(null);
   }
 
-  /** Null means that the rows are not known, which is not the same as none. */
-  show(rows) {
+  #searchAgain = () => {
+    this.#page = 0;
+    this.show(this.#rows);
+  };
+
+  /** For a table that another replaces. */
+  detach() {
+    this.#options.search?.removeEventListener("input", this.#searchAgain);
+  }
+
+  /** Null means that the rows are not known, which is not the same as none. A row for the `rest` ends every page. */
+  show(rows, rest = this.#rest) {
     this.#rows = rows;
+    this.#rest = rest;
     this.matching = this.select(rows ?? []);
     this.#render();
   }
@@ -98,18 +108,18 @@ export class Table {
   }
 
   #render() {
-    const { columns, pageSize, empty } = this.#options;
+    const { columns, pageSize, empty, unmatched = () => "Nothing matches the search." } = this.#options;
     const total = this.matching.length;
     this.#page = Math.max(0, Math.min(this.#page, Math.ceil(total / pageSize) - 1));
     const [first, end] = [this.#page * pageSize, Math.min(total, (this.#page + 1) * pageSize)];
-    this.#place(this.matching.slice(first, end));
+    this.#place([...this.matching.slice(first, end), ...(this.#rest ? [this.#rest] : [])]);
     this.#heads.forEach((head, index) => {
       const direction = this.#sort?.column === columns[index] && this.#sort.direction;
       head.ariaSort = direction ? (direction > 0 ? "ascending" : "descending") : null;
     });
     this.#note.hidden = total > 0;
     const none = typeof empty === "function" ? empty() : empty;
-    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#query ? "Nothing matches the search." : none);
+    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#query ? unmatched() : none);
     this.#pager.hidden = total <= pageSize;
     fill(this.#position, `${count(first + 1)}–${count(end)} of ${count(total)}`);
     this.#previous.ariaDisabled = first === 0;
