@@ -17,7 +17,7 @@ from tests.cluster import Cluster, wait_until
 
 LOGS = 2
 EXCUSED = {
-    "tests/backup/test_during_an_upgrade.py": "it begins on release 0.4.0, which can't spread a partition",
+    "tests/backup/test_during_an_upgrade.py": "its nodes run the previous release",
     "acknowledged[before the takeover]": "it looks for the home's problem, and status rightly names the stripe",
 }
 ONLY_THE_FIRST = "test_one_unavailable_partition_leaves_gateways_ready"

@@ -1,6 +1,7 @@
 """A rolling upgrade, done as the manual says. Any other faults come while releases are mixed, and after it."""
 
 import asyncio
+import re
 import signal
 from pathlib import Path
 
@@ -93,6 +94,8 @@ class Upgrade(Machines):
             reply = await self._gateways.request("GET", "/v1/status", url=node.url)
             if reply.status != 200 or any(each["subject"] == "upgrade" for each in reply.json()["problems"]):
                 self._record.troubles.append(("status", f"{node.name} does not show the upgrade as finished"))
+            for line in re.findall(r".* was sent to a node of level .*", node.log.read_text(errors="replace")):
+                self._record.troubles.append(("gates", line))
 
     async def _crash_at_each_step(self) -> None:
         cluster, seen = self._cluster, set[Path]()

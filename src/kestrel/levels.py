@@ -1,4 +1,4 @@
-"""Levels, which let a release run beside earlier ones.
+"""Levels, which let a release run beside the previous one.
 
 A cluster writes and sends only what its level allows, and the level rises only when an operator finishes an upgrade.
 See `docs/upgrading.md`.
@@ -28,9 +28,14 @@ _LEAVES = frozenset((str, int, bool, bytes, type(None)))
 
 
 class Since(NamedTuple):
-    """Marks a field, as in `name: Annotated[int, levels.Since(6)] = 0`. Its default must mean what lower levels do."""
+    """Marks a field, as in `name: Annotated[int, levels.Since(7)] = 0`. Its default must mean what lower levels do.
+
+    Marks of levels up to `PREVIOUS` remain only where stored bytes are compared, and so must stay as they were.
+    """
 
     level: int
+    ignorable: bool = False
+    """For a message: an older node may be sent any value, since it does right to ignore the field."""
 
 
 KINDS: dict[type, int] = {}
@@ -57,26 +62,36 @@ def require(level: int, what: str, needed: int) -> None:
 
 def check_known(value: object, level: int, doing: str) -> None:
     """Raises if the value holds anything that the level lacks."""
-    if level < NEWEST and (name := novelty(value, level)):
+    if name := novelty(value, level):
         needed = next(each for each in range(level + 1, NEWEST + 1) if not novelty(value, each))
         require(level, f"{doing} {name}", needed)
 
 
-def novelty(value: object, level: int) -> str:
+def novelty(value: object, level: int, is_message: bool = False) -> str:
     """Names something in a record, message or checkpoint that the level lacks. Empty if there is nothing."""
+    if level >= NEWEST:
+        return ""
     parts: Iterable[object] = ()
     if isinstance(value, Struct):
-        if KINDS.get(kind := type(value), level) > level:
+        if not _may_have_novelty(kind := type(value), level):
+            return ""
+        if KINDS.get(kind, level) > level:
             return kind.__name__
         for name, default in new_fields(kind, level).items():
-            if getattr(value, name) != default:
+            if getattr(value, name) != default and not (is_message and _marks(kind)[name].ignorable):
                 return f"{kind.__name__}.{name}"
-        parts = (getattr(value, name) for name in value.__struct_fields__)
+        parts = (getattr(value, name) for name in value.__struct_fields__ if name not in new_fields(kind, level))
     elif isinstance(value, dict):
         parts = value.values()
     elif isinstance(value, tuple | list | set | frozenset):
         parts = value
-    return next(filter(None, (novelty(part, level) for part in parts if not isinstance(part, str | int | bytes))), "")
+    found = (novelty(part, level, is_message) for part in parts if not isinstance(part, str | int | bytes))
+    return next(filter(None, found), "")
+
+
+@cache
+def _marks(kind: Any) -> dict[str, Since]:
+    return {field.name: mark for field in fields(kind) for mark in get_args(field.type) if isinstance(mark, Since)}
 
 
 @cache
@@ -85,7 +100,7 @@ def new_fields(kind: Any, level: int = OLDEST) -> dict[str, Any]:
     return {
         field.name: field.default_factory() if field.default is NODEFAULT else field.default
         for field in fields(kind)
-        if any(isinstance(mark, Since) and mark.level > level for mark in get_args(field.type))
+        if field.name in _marks(kind) and _marks(kind)[field.name].level > level
     }
 
 
@@ -94,7 +109,7 @@ def trimmed(value: object, level: int = OLDEST) -> object:
     if level >= NEWEST:
         return value
     if isinstance(value, Struct):
-        if not _may_have_new_fields(type(value), level):
+        if not _may_have_novelty(type(value), level):
             return value
         defaults, items = new_fields(type(value), level), asdict(value)
         unused = {name for name, default in defaults.items() if items[name] == default}
@@ -113,11 +128,11 @@ def trimmed(value: object, level: int = OLDEST) -> object:
 
 
 @cache
-def _may_have_new_fields(kind: Any, level: int) -> bool:
+def _may_have_novelty(kind: Any, level: int) -> bool:
     seen, todo = set(), [kind]
     while todo:
         if isinstance(each := todo.pop(), type) and issubclass(each, Struct) and each not in seen:
             seen.add(each)
             todo += (field.type for field in fields(each))
         todo += get_args(each)
-    return any(new_fields(each, level) for each in seen)
+    return any(new_fields(each, level) or KINDS.get(each, level) > level for each in seen)

@@ -37,10 +37,10 @@ def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_aft
 
     assert cluster.cli("cluster", "finish-upgrade").returncode == 0
     manifest = (backup / "manifest.json").read_bytes()
-    assert "format 6" in old_command(cluster, "backup", backup).stderr
+    assert "newer `kestrel` command" in old_command(cluster, "backup", backup).stderr
     assert (backup / "manifest.json").read_bytes() == manifest
     run(cluster, "backup", backup)
-    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 5
+    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 6
     assert "newer Kestrel" in old_command(fallback, "restore", backup, "--check").stderr
 
 

@@ -16,9 +16,6 @@ from tests.simulator.process import Network, View
 from tests.simulator.run import FAULTS_S, simulate
 from tests.simulator.world import World
 
-HARMLESS = ()
-"""New fields that the previous release ignores, and that change no record."""
-
 
 class UpgradingWorld(World):
     def __init__(self, *arguments, **options):
@@ -37,11 +34,7 @@ class UpgradingWorld(World):
         self.announce()
 
     def vet(self, value):
-        if (
-            self.cluster.level < levels.NEWEST
-            and (new := levels.novelty(value, self.cluster.level))
-            and not new.startswith(HARMLESS)
-        ):
+        if self.cluster.level < levels.NEWEST and (new := levels.novelty(value, self.cluster.level, is_message=True)):
             self.fail(Broken(f"{new} was used before the upgrade was finished"))
 
 
@@ -68,6 +61,8 @@ def simulate_upgrade(seed, level=levels.PREVIOUS, **options):
                 partition.node.world.upgraded.add(partition.number)
             if group[-1].payload and not group[-1].events:
                 partition.node.world.vet(partition.timeline)
+            if partition.timeline.level > partition.node.world.cluster.level:
+                partition.node.world.fail(Broken("a log's level rose before the upgrade was finished"))
 
     with (
         patch("tests.simulator.run.World", partial(UpgradingWorld, level=level)),

@@ -1,35 +1,51 @@
 import subprocess
 from pathlib import Path
-from typing import NamedTuple
 
 import pytest
 
 from kestrel import levels
+from tests import cluster as clusters
 
 ROOT = Path(__file__).parents[2]
 
 
-class Release(NamedTuple):
-    name: str
-    level: int
-    python: str
-
-
-def install(level: int) -> Release:
-    """Unpatched."""
-    if subprocess.run(["git", "cat-file", "-e", "5ea7be34"], cwd=ROOT, capture_output=True).returncode:
+def install(release: str | int) -> str:
+    """Returns an interpreter with that release, unpatched. A number stands for the first release of that level."""
+    if subprocess.run(["git", "cat-file", "-e", "cd1087ae"], cwd=ROOT, capture_output=True).returncode:
         pytest.skip("earlier releases are built from the git history, which this checkout lacks")
-    command = [ROOT / "scripts/install-previous", name := levels.RELEASES[level]]
-    return Release(name, level, subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout[:-1])
+    command = [ROOT / "scripts/install-previous", levels.RELEASES.get(release, release)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout[:-1]
 
 
-@pytest.fixture(scope="session", params=range(levels.PREVIOUS, levels.NEWEST), ids=levels.RELEASES.get)
-def earlier(request) -> Release:
-    """Each release that this one runs beside."""
-    return install(request.param)
+def start_with(python: str, start_cluster, *flags: str) -> clusters.Cluster:
+    """The nodes run that interpreter's release. Commands and later starts use this one."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(clusters, "KESTREL", [python, "-m", "kestrel"])
+        return start_cluster(*flags)
+
+
+def switch(cluster: clusters.Cluster, node: int, python: str) -> None:
+    cluster.terminate(node)
+    cluster.nodes[node]["command"][0] = python
+    cluster.restart(node)
+    cluster.wait_healthy()
+
+
+def refused_start(cluster: clusters.Cluster, node: int, python: str) -> str:
+    """Starts a stopped node with that release, which must exit and leave its folder as it was. Returns its words."""
+
+    def contents():
+        paths = cluster.node_dir(node).rglob("*")
+        return {path: path.read_bytes() for path in paths if path.is_file() and path.name != "lock"}
+
+    before = contents()
+    result = subprocess.run([python, *cluster.nodes[node]["command"][1:]], capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "Traceback" not in result.stderr, result.stderr
+    assert contents() == before
+    return result.stderr
 
 
 @pytest.fixture(scope="session")
 def previous() -> str:
-    """An interpreter with release 0.4.0."""
-    return install(4).python
+    """An interpreter with the release that this one runs beside."""
+    return install(levels.PREVIOUS)

@@ -12,13 +12,12 @@ from kestrel.counting import tallies
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
-from tests import cluster as clusters
 from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.measures import test_rows as rows
 from tests.serving.reading import MINUTE, save
 from tests.serving.world import World
-from tests.upgrade.conftest import install
+from tests.upgrade.conftest import install, start_with, switch
 
 OLD_DIGESTS = """
 import pickle, sys
@@ -51,7 +50,7 @@ def test_the_digest_of_level_5_is_that_of_the_real_release(monkeypatch):
         digests.append([*counter.tallies.digest_of_level_5(0, 2**30)][-1])
         cases.append((most_keys, batches, doublings))
     printed = subprocess.check_output(
-        [install(5).python, "-P", "-c", OLD_DIGESTS], input=pickle.dumps((rows.EPOCH.sums, rows.EPOCH.views, cases))
+        [install("0.5.0"), "-P", "-c", OLD_DIGESTS], input=pickle.dumps((rows.EPOCH.sums, rows.EPOCH.views, cases))
     )
     assert [*map(int, printed.split())] == digests
 
@@ -73,17 +72,12 @@ def test_shelved_windows_are_compared_over_the_next_entries(differs, tmp_path, m
     assert world.state.differences == differs
 
 
-def test_sums_and_views_raise_no_alarm_among_mixed_nodes(start_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(clusters, "KESTREL", [install(5).python, "-m", "kestrel"])
-        cluster = start_cluster("--partitions", "6", "--lateness", "2s")
+def test_sums_and_views_raise_no_alarm_among_mixed_nodes(start_cluster, previous):
+    cluster = start_with(previous, start_cluster, "--partitions", "6", "--lateness", "2s")
     order = {"rules": {}, "sums": {"impression": "price"}, "views": {"geo": ["country"]}}
     assert cluster.post("/v1/epochs", order).status == 202
     story.reach(cluster, 2, "active")
-    cluster.terminate(0)
-    cluster.nodes[0]["command"][0] = sys.executable
-    cluster.restart(0)
-    cluster.wait_healthy()
+    switch(cluster, 0, sys.executable)
     end, advertisers = (int(time.time() + 5) // 60 + 1) * MINUTE, [f"a{number}" for number in range(30)]
     fields = {"type": "impression", "price": 1, "country": "DE", "time": end - MINUTE}
     save(cluster, [event("e", name, **fields) for name in advertisers])

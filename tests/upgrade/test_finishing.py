@@ -1,4 +1,4 @@
-"""What an operator sees of an upgrade, and what finishing refuses, beside real nodes of each earlier release."""
+"""What an operator sees of an upgrade, and what finishing refuses, beside real nodes of the previous release."""
 
 import os
 import subprocess
@@ -9,21 +9,12 @@ import pytest
 from kestrel import levels
 from tests import cluster as clusters
 from tests.cluster import event, wait_until
-from tests.upgrade.conftest import install
+from tests.upgrade.conftest import refused_start, start_with, switch
 
 
 @pytest.fixture
-def old_cluster(start_cluster, earlier, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(clusters, "KESTREL", [earlier.python, "-m", "kestrel"])
-        return start_cluster()
-
-
-def switch(cluster, node, python):
-    cluster.terminate(node)
-    cluster.nodes[node]["command"][0] = python
-    cluster.restart(node)
-    cluster.wait_healthy()
+def old_cluster(start_cluster, previous):
+    return start_with(previous, start_cluster)
 
 
 def unfinished(cluster, node):
@@ -36,19 +27,15 @@ def refusal(cluster):
     return reply.json()["detail"]
 
 
-def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.name != "lock"}
-
-
-def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes_out(old_cluster, earlier):
+def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes_out(old_cluster, previous):
     cluster = old_cluster
     spare = cluster.add_node("--roles", "gateway")
     switch(cluster, 0, sys.executable)
     status = cluster.status(0)
     releases = {each["name"]: each["release"] for each in status["nodes"]}
     assert (status["level"], releases) == (
-        earlier.level,
-        {"n0": levels.RELEASE} | dict.fromkeys(("n1", "n2", "n3"), earlier.name),
+        levels.PREVIOUS,
+        {"n0": levels.RELEASE} | dict.fromkeys(("n1", "n2", "n3"), "0.6.0"),
     )
     assert "n1, n2, n3" in unfinished(cluster, 0) and "n1, n2, n3" in refusal(cluster)
     assert b"kestrel_upgrade_unfinished 1.0" in cluster.get("/metrics", node=0).body
@@ -68,29 +55,18 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     finish = [*clusters.KESTREL, "cluster", "finish-upgrade", "--dir", cluster.dir]
     for _ in range(2):
         assert "level 7" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert cluster.status(1)["level"] == 6 and not unfinished(cluster, 1)
+    assert cluster.status(1)["level"] == 7 and not unfinished(cluster, 1)
     assert b"kestrel_upgrade_unfinished 0.0" in cluster.get("/metrics", node=0).body
 
     cluster.resume(spare)
     assert cluster.send([event("too late")], node=spare).status in (429, 503)
     cluster.kill(spare, 2)
-    before, command = contents(cluster.node_dir(2)), [earlier.python, *cluster.nodes[2]["command"][1:]]
-    assert "newer Kestrel" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
-    assert contents(cluster.node_dir(2)) == before
+    assert "newer Kestrel" in refused_start(cluster, 2, previous)
     cluster.wipe(2)
-    assert "needs Kestrel 0.7.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+    assert "needs Kestrel 0.7.0" in refused_start(cluster, 2, previous)
     cluster.restart(2)
     cluster.wait_healthy()
     assert cluster.send([event("afterwards")]).status == 200
-
-
-@pytest.mark.parametrize("earlier", [4], indirect=True)
-def test_the_command_does_not_finish_an_upgrade_to_another_release(old_cluster):
-    for node in range(3):
-        switch(old_cluster, node, install(5).python)
-    wait_until(lambda: {each["release"] for each in old_cluster.status()["nodes"]} == {"0.5.0"}, "their releases")
-    assert "earlier release" in old_cluster.cli("cluster", "finish-upgrade").stderr
-    assert old_cluster.status()["level"] == 4
 
 
 def test_up_finishes_the_upgrade_when_it_starts_all_nodes(old_cluster):

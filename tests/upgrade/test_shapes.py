@@ -1,4 +1,4 @@
-"""Apart from what is marked as new, messages, records and stored values have the earlier releases' shapes."""
+"""Apart from what is marked as new, messages, records and stored values have the previous release's shapes."""
 
 import json
 import subprocess
@@ -13,39 +13,62 @@ from msgspec import Struct, inspect
 from kestrel import levels
 from kestrel.errors import Conflict, Damaged
 from kestrel.log.entry import Entry
+from kestrel.net import codec
+from kestrel.net.link import Link
 from kestrel.settings import Settings
-from kestrel.timeline.records import Expire, Level, Placed, Record, decode_record, encode_record, readable
+from kestrel.timeline import checkpoint
+from kestrel.timeline.records import Expire, Level, Record, decode_record, encode_record, readable
 from kestrel.timeline.timeline import Timeline
+
+RETIRED_TOPICS = {"SearchIds", "FindCampaigns"}
+"""The previous release sends these only below level 6."""
+CHANGED_STRUCTS = {
+    "ReadPage": "It lost `as_marks`, which was true only below level 6.",
+}
+"""Why the previous release still reads each, and writes what this one reads."""
+NEW_FORMATS = {
+    "cluster.identity.FOLDER_FORMAT = 5": "`claim_folder` writes the format of the cluster's level.",
+    "storage.wal.format.MARK_VERSION = 2": "It is written at level 6, since 0.6.0 ignores a mark's version.",
+}
+"""What keeps each from the previous release, or why that reads it rightly."""
 
 
 @pytest.fixture(scope="module")
-def shapes(earlier):
+def shapes(previous):
     script = Path(__file__).with_name("shapes.py")
     return [
-        json.loads(subprocess.check_output([python, "-P", script, str(earlier.level)]))
-        for python in (earlier.python, sys.executable)
+        json.loads(subprocess.check_output([python, "-P", script, str(levels.PREVIOUS)]))
+        for python in (previous, sys.executable)
     ]
 
 
-def test_the_same_topics_are_served(shapes, earlier):
+def test_the_same_topics_are_served(shapes):
     old, new = (each["topics"] for each in shapes)
-    assert len(old) == {4: 100, 5: 110, 6: 132}[earlier.level]
-    assert old == new
+    assert len(old) >= 132
+    assert new == {number: name for number, name in old.items() if name not in RETIRED_TOPICS}
 
 
 def test_the_same_kinds_of_record_are_logged(shapes):
     assert shapes[0]["records"] == shapes[1]["records"]
 
 
-def test_no_shape_has_changed(shapes, earlier):
+def test_no_shape_has_changed(shapes):
+    """If this fails, mark the new field with `levels.Since`."""
     old, new = (each["structs"] for each in shapes)
-    assert {"Timeline", "Cutover", "Route", "Cluster", "Bundle", "Status"} <= old.keys() & new.keys()
-    del old["_Reply"]  # What we read of etcd's answers. No node sends or stores it.
-    old.pop("Segment", None)  # A node gives it only to its own workers.
-    for step in old.get("Step", ()) if earlier.level < 6 else ():  # Only a home's own worker is given these.
-        step.remove("striped_counts: BytesType()")
-    kept = {name: [each for each in old[name] if each in new[name]] for name in old.keys() & new.keys()}
-    assert not {name: (old[name], new[name]) for name in kept if len(kept[name]) < min(len(old[name]), len(new[name]))}
+    assert {"Timeline", "Cutover", "Route", "Cluster", "Bundle", "Status", "Invoice"} <= old.keys() & new.keys()
+    changed = {}
+    for name in old.keys() & new.keys():  # Several structs may share a name.
+        gone = [each for each in old[name] if each not in new[name]]
+        come = [each for each in new[name] if each not in old[name]]
+        if gone and come:
+            changed[name] = {line for each in gone for line in each} ^ {line for each in come for line in each}
+    assert changed.keys() == CHANGED_STRUCTS.keys(), changed
+
+
+def test_each_new_format_is_accounted_for(shapes):
+    old, new = (set(each["formats"]) for each in shapes)
+    assert {"archive.block.FORMAT = 2", "counting.batches._EXTRAS = 34", "storage.wal.format.VERSION = 1"} <= old
+    assert new - old == NEW_FORMATS.keys()
 
 
 def structs_in(kind, found):
@@ -70,30 +93,61 @@ def test_no_part_of_a_record_drops_an_unknown_field():
 class Sparse(Struct, omit_defaults=True):
     required: int
     flag: bool = True
-    added: Annotated[bool, levels.Since(6)] = False
+    added: Annotated[bool, levels.Since(7)] = False
     count: int = 0
 
 
 class Tagged(Struct, array_like=True, tag=7):
     required: int
-    added: Annotated[int, levels.Since(6)] = 0
+    added: Annotated[int, levels.Since(7)] = 0
 
 
 @pytest.mark.parametrize("value", [Sparse(0, False), Tagged(0)])
 def test_trimming_keeps_all_that_is_not_new(value):
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(levels.trimmed(value, 5)), type=type(value)) == value
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(levels.trimmed(value, 6)), type=type(value)) == value
 
 
 class Widened(Struct):
     old: int = 0
-    added: Annotated[list[int], levels.Since(6)] = []
+    added: Annotated[list[int], levels.Since(7)] = []
+
+
+class Holder(Struct):
+    parts: dict[str, tuple[Widened, ...]]
+    hint: Annotated[bool, levels.Since(7, ignorable=True)] = False
 
 
 def test_a_new_field_is_refused_below_its_level_at_any_depth_unless_it_has_its_default():
-    assert not levels.novelty({"a": [(Widened(1),)]}, 5)
-    assert readable(Expire(1), levels.OLDEST) and readable(Level(levels.NEWEST), levels.OLDEST)
-    with pytest.raises(Conflict, match=r"Widened\.added needs level 6.*kestrel cluster finish-upgrade"):
-        readable(Placed({"a": (Widened(added=[1]),)}), 5)
+    assert not levels.novelty(Holder({"a": (Widened(1),)}), 6)
+    assert readable(Expire(1), 6) and readable(Level(levels.NEWEST), 6)
+    with pytest.raises(Conflict, match=r"Widened\.added needs level 7.*kestrel cluster finish-upgrade"):
+        readable(Holder({"a": (Widened(added=[1]),)}), 6)
+    with pytest.raises(Conflict, match=r"Holder\.hint"):
+        readable(Holder({}, hint=True), 6)
+
+
+def test_a_message_that_an_older_node_would_misread_is_reported(caplog):
+    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 7)
+    codec.for_peer(Holder({"a": (Widened(1),)}, hint=True), 6)
+    assert not caplog.text
+    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 6)
+    assert "Widened.added was sent to a node of level 6" in caplog.text
+
+
+def test_a_request_leaves_out_unused_new_fields_while_the_peers_level_is_unknown():
+    link = Link("n1", None, None, None)
+    assert msgspec.msgpack.decode(codec.encode(link.for_peer(Widened(1)))) == {"old": 1}
+
+
+class WiderTimeline(Timeline):
+    added: Annotated[int, levels.Since(7)] = 0
+
+
+def test_a_checkpoint_has_a_new_field_only_from_its_level_on():
+    assert "added" not in msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 6)))
+    assert msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 7, added=1)))["added"] == 1
+    with pytest.raises(Damaged, match=r"WiderTimeline\.added"):
+        checkpoint.encode(WiderTimeline(Settings(), 6, added=1))
 
 
 def test_a_level_rises_once_and_an_unknown_one_stops_the_replica():

@@ -1,4 +1,4 @@
-"""Mixed levels in the simulator, whose logs the real earlier release then applies too."""
+"""Mixed levels in the simulator, whose logs the real previous release then applies too."""
 
 import subprocess
 from unittest.mock import patch
@@ -29,18 +29,18 @@ sys.stdout.buffer.write(timeline.snapshot().state)
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_the_promises_hold_through_an_upgrade_and_both_releases_read_the_log_alike(earlier, seed):
-    world = simulate_upgrade(seed, earlier.level, spread=earlier.level >= 5 and seed % 3 > 0)
+def test_the_promises_hold_through_an_upgrade_and_both_releases_read_the_log_alike(previous, seed):
+    world = simulate_upgrade(seed, spread=seed % 3 > 0)
     for number, log in world.oracle.entries.items():
         if is_stripe(number):
             continue
         entries = [entry for _, entry in sorted(world.logs[number].items()) if entry.position in log]
         entries = entries[: [bytes(each.payload) for each in entries].index(encode_record(Level(levels.NEWEST)))]
-        ours = Timeline(settings := world.cluster.of_new_timeline(), level=earlier.level)
+        ours = Timeline(settings := world.cluster.of_new_timeline(), level=levels.PREVIOUS)
         for entry in entries:
             ours.apply(entry)
         theirs = subprocess.check_output(
-            [earlier.python, "-P", "-c", APPLY], input=msgspec.msgpack.encode((settings, entries))
+            [previous, "-P", "-c", APPLY], input=msgspec.msgpack.encode((settings, entries))
         )
         assert Timeline.restore(Snapshot(0, 0, theirs)) == Timeline.restore(ours.snapshot())
 

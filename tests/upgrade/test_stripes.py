@@ -1,19 +1,16 @@
-"""This release and the real 0.5.0 read each other's logs, checkpoints, files and messages of spread partitions."""
+"""This release and the real 0.6.0 read each other's logs, checkpoints, files and messages of spread partitions."""
 
 import sys
 
-from tests import cluster as clusters
 from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
-from tests.upgrade.conftest import install
+from tests.upgrade.conftest import start_with
 
 
-def test_stripes_sums_and_views_keep_their_counts_under_every_mix_of_releases(start_cluster, monkeypatch):
-    old, new = install(5).python, sys.executable
-    with monkeypatch.context() as patch:
-        patch.setattr(clusters, "KESTREL", [old, "-m", "kestrel"])
-        cluster = start_cluster("--partitions", "1")
+def test_stripes_sums_and_views_keep_their_counts_under_every_mix_of_releases(start_cluster, previous):
+    old, new = previous, sys.executable
+    cluster = start_with(old, start_cluster, "--partitions", "1")
     start, sent = this_minute() - 120 * MINUTE, []
     measures = {"sums": {"impression": "price"}, "views": {"geo": ["country"]}}
 
@@ -56,3 +53,4 @@ def test_stripes_sums_and_views_keep_their_counts_under_every_mix_of_releases(st
     resize(2)
     check()
     assert ok(cluster.get("/v1/views", {"advertiser": "acme"}))["views"]
+    assert "This is a bug" not in (logs := cluster.logs(100_000)) and "counts differ" not in logs

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.backup.host import Host
 from kestrel.errors import Conflict, Damaged, Invalid, Overloaded, Unavailable
 from kestrel.log.entry import Payload, Snapshot
@@ -118,6 +119,7 @@ async def _adopt(node: Host, request: Adopt) -> bool:
     if partition.timeline.restored:
         return await _adopt(node, request)
     timeline = partition.timeline
+    levels.require(timeline.level, "restoring this backup", backup.level)
     if not _is_blank(partition):
         raise Conflict(f"partition {number} has taken events since the restore began; restore onto a new cluster")
     if missing := backup.files.keys() - backup.absent.keys() - timeline.files.keys():

@@ -58,7 +58,7 @@ def install(node: "Host") -> None:
 
 
 async def _status(node: "Host", request: Request) -> Response:
-    status = await with_upgrade(node.view, await describe(node, request.query.get("nodes") == "all"))
+    status = with_upgrade(node.view, await describe(node, request.query.get("nodes") == "all"))
     if folder := node.config.up_dir:
         status = replace(status, problems=[_for_folder(problem, folder) for problem in status.problems])
     return json_response(status)

@@ -1,6 +1,5 @@
 """Finishing an upgrade, and what status says until it is finished. `node/upgrading.py` is each node's part."""
 
-import contextlib
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,7 +9,7 @@ from kestrel.cluster.records import CLUSTER, MEMBERS, Member
 from kestrel.cluster.view import ClusterView
 from kestrel.control.host import Host
 from kestrel.control.status import Problem, Status
-from kestrel.errors import Conflict, Damaged, Unavailable
+from kestrel.errors import Conflict
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta import codec
 from kestrel.meta.store import MAX_KEYS_IN_COMMIT
@@ -47,10 +46,8 @@ async def _finish(node: Host, request: Request) -> Response:
     return json_response({"level": view.level})
 
 
-async def with_upgrade(view: ClusterView, status: Status) -> Status:
+def with_upgrade(view: ClusterView, status: Status) -> Status:
     """Adds the problem of an unfinished upgrade. The gateway does so, since the coordinator may run the old release."""
-    if status.level < levels.NEWEST and not all(each.release for each in status.nodes):
-        status = await _with_releases(view, status)
     status = replace(status, level=max(status.level, view.level))
     if (problem := _problem(status)) is None:
         return status
@@ -68,15 +65,6 @@ def _problem(status: Status) -> Problem | None:
         return Problem("notice", "upgrade", f"not finished: {_some(old)} last ran a release before {_NEW}", action)
     action = f"Run {_FINISH}. After that, no node can go back to an earlier release."
     return Problem("notice", "upgrade", f"not finished, so the features of {_NEW} are off", action)
-
-
-async def _with_releases(view: ClusterView, status: Status) -> Status:
-    """A coordinator of release 0.4.0 lists none."""
-    releases = {name: member.release for name, member in view.directory.watched.items()}
-    if not view.meta.problem:
-        with contextlib.suppress(Unavailable, Damaged):
-            releases |= {member.name: member.release for member in await _members(view)}
-    return replace(status, nodes=[replace(each, release=releases.get(each.name, "")) for each in status.nodes])
 
 
 async def _members(view: ClusterView) -> dict[Member, int]:

@@ -82,7 +82,7 @@ def describe_hold(view: ClusterView, partition: Partition) -> list[str]:
     timeline = partition.timeline
     replay, most = timeline.replay, longest_hold(timeline.settings)
     if number := awaited_by_cut(view, partition)[1]:
-        is_beside = timeline.level >= 6 and number == first_owed(view, partition, cut_floor(timeline))[1]
+        is_beside = number == first_owed(view, partition, cut_floor(timeline))[1]
         first = replay.epoch.number if replay and not is_beside else number
         advice = "let it finish" if first == number else f"it follows epoch {first}, so let that finish"
         return [

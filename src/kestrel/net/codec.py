@@ -1,5 +1,6 @@
 """How messages and errors become frame bodies."""
 
+import logging
 from functools import cache
 from typing import Any
 
@@ -9,12 +10,21 @@ from kestrel import levels
 from kestrel.errors import KestrelError, Unavailable, Unreachable
 from kestrel.net.frames import Malformed
 
+log = logging.getLogger(__name__)
 encode = msgspec.msgpack.Encoder().encode
 
 
 def for_peer(message: object, level: int) -> object:
-    """An earlier release refuses some fields that it doesn't know, even at their defaults."""
+    """An earlier release refuses some fields that it doesn't know, even at their defaults, and drops the others."""
+    if name := levels.novelty(message, level, is_message=True):
+        _report_leak(name, level)
     return levels.trimmed(message, level)
+
+
+@cache
+def _report_leak(name: str, level: int) -> None:
+    """Only once, since a message may be sent all the time."""
+    log.error("%s was sent to a node of level %d, which doesn't know it. This is a bug", name, level)
 
 
 @cache

@@ -5,7 +5,9 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from kestrel import levels
 from kestrel.errors import KestrelError, Unreachable
+from kestrel.net import codec
 from kestrel.net.admission import Origin
 from kestrel.net.connection import Counters, Dialled
 from kestrel.net.frames import Kind
@@ -35,6 +37,12 @@ class Link:
     @property
     def busy(self) -> bool:
         return bool(self._dialling or (self._connection and self._connection.calls))
+
+    def for_peer(self, message: object) -> object:
+        """Until there is a connection, the peer may run the previous release."""
+        if self._connection and self._connection.usable:
+            return codec.for_peer(message, self._connection.origin.level)
+        return levels.trimmed(message, levels.PREVIOUS)
 
     def send(self, topic: int, body: bytes) -> None:
         if connection := self._connect():

@@ -133,19 +133,21 @@ class Network:
         topic = topic_of(type(request))
         if node == self.name:
             return await self._call_self(topic, request, timeout)
-        return await self._link(node, bulk).call(topic, _encode(request), reply_type, timeout)
+        link = self._link(node, bulk)
+        return await link.call(topic, _encode(link.for_peer(request)), reply_type, timeout)
 
     def send(self, node: str, message: object, bulk: bool = False) -> None:
         """One-way and ordered, but dropped while the peer is down or its buffer is full, or if it is too large."""
         if node == self.name:
             return self._loopback.send(message)
+        link = self._link(node, bulk)
         try:
-            body = _encode(message)
+            body = _encode(link.for_peer(message))
         except (Invalid, MemoryError) as error:
             self.counters.messages_dropped += 1
             log.error("a %s for %s was dropped: %s", type(message).__name__, node, str(error) or "out of memory")
         else:
-            self._link(node, bulk).send(topic_of(type(message)), body)
+            link.send(topic_of(type(message)), body)
 
     def _connected(self) -> None:
         for observer in self._connect_observers:

@@ -54,7 +54,7 @@ class Counts(Struct, frozen=True):
     """Of all the windows, if a worker has worked it out."""
     fields: tuple[str, ...] = ()
     """Those of the view."""
-    is_unknown: Annotated[bool, levels.Since(7)] = False
+    is_unknown: Annotated[bool, levels.Since(7, ignorable=True)] = False
     """The advertiser has neither rates nor counts."""
 
     def dated_by(self, leaders: Watermark) -> Counts:

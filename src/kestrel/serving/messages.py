@@ -82,7 +82,7 @@ class Fetch(Read, frozen=True, omit_defaults=True):
     gaps: list[Gap] = field(default_factory=list)
     large: list[Gap] = field(default_factory=list)
     """These may have large windows."""
-    doubted: Annotated[tuple[str, ...], levels.Since(7)] = ()
+    doubted: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
     """Advertisers that the sender has not seen to exist. See `Update.unknown`."""
 
 
@@ -116,7 +116,7 @@ class Update(Struct, frozen=True, array_like=True):
     """Further windows were left out for lack of room."""
     by_replica: bool = False
     """It stands in for a leader, and can't say that it is current."""
-    unknown: Annotated[tuple[str, ...], levels.Since(7)] = ()
+    unknown: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
     """Those of `Fetch.doubted` that have neither rates nor counts."""
 
 

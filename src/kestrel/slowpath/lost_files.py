@@ -252,8 +252,8 @@ def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
 
 
 def _is_watched(timeline: Timeline, absence: Absence) -> bool:
-    """An index is rebuilt only once its windows have closed. Level 5 lets late events wait for that in any case."""
-    is_open_index = absence.file.kind == "index" and absence.end > timeline.exact_until and timeline.level >= 6
+    """An index is rebuilt only once its windows have closed."""
+    is_open_index = absence.file.kind == "index" and absence.end > timeline.exact_until
     return is_open_index or _needs_operator(timeline, absence)
 
 

@@ -8,7 +8,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.errors import Damaged
@@ -29,10 +29,17 @@ def encode_some(timeline: Prefix) -> bool:
 
 
 def encode(timeline: Prefix) -> bytes:
-    others, table = dict(zip(timeline.__struct_encode_fields__, astuple(timeline), strict=True)), timeline.table
-    del others["files"]
-    others = {name: levels.trimmed(each, timeline.level) for name, each in others.items()}
-    return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in table.days()]})
+    """Raises if it holds anything that its level lacks, since a replica of the previous release would drop that."""
+    level = max(timeline.level, levels.PREVIOUS)
+    if name := levels.novelty(replace(timeline, files={}), level):
+        raise Damaged(f"a timeline of level {level} holds {name}, which that level lacks. This is a bug")
+    left_out = {"files", *levels.new_fields(type(timeline), level)}
+    others = {
+        stored_as: levels.trimmed(getattr(timeline, name), level)
+        for name, stored_as in zip(timeline.__struct_fields__, timeline.__struct_encode_fields__, strict=True)
+        if name not in left_out
+    }
+    return msgspec.msgpack.encode(others | {"days": [day.summary(pack) for day in timeline.table.days()]})
 
 
 class Decoding(Generic[T]):

@@ -3,8 +3,6 @@
 A record states what it was computed from. The timeline ignores one whose basis has changed.
 """
 
-from typing import Annotated
-
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
@@ -24,7 +22,6 @@ class _Record(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """A replica that meets an unknown field stops. If it ignored the field, its timeline would differ from others."""
 
 
-@levels.since(5)
 class Level(_Record, frozen=True):
     """The upgrade is finished. The entries after this one may use all that the level offers."""
 
@@ -56,9 +53,9 @@ class Cutover(_Record, frozen=True):
     """Those of its records."""
     amended_runs: dict[str, tuple[tuple[int, int], ...]] = {}
     """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
-    held_in_stripes: Annotated[dict[int, tuple[int, int]], levels.Since(5)] = {}
+    held_in_stripes: dict[int, tuple[int, int]] = {}
     """For `Spread.held`."""
-    linear_digest: Annotated[bool, levels.Since(6)] = False
+    linear_digest: bool = False
     """Otherwise `digest` is a `digest_of_level_5`. The two differ only with added types, sums or views."""
 
 
@@ -139,7 +136,7 @@ class Screened(_Record, frozen=True):
 
     epoch: int
     exempt: tuple[Exemption, ...] = ()
-    since: Annotated[int, levels.Since(5)] = 0
+    since: int = 0
     """`Spread.pending.since` when the trial began. That moves if a stripe reports events that it could not try."""
 
 
@@ -173,7 +170,7 @@ class Restatement(Struct, frozen=True, array_like=True, forbid_unknown_fields=Tr
     """Where each of `campaigns` changed. Replays before release 0.4.0 have none."""
     rough: bool = False
     """Those ranges may also hold minutes that did not change."""
-    types: Annotated[dict[str, dict[str, dict[str, tuple[int, ...]]]], levels.Since(6)] = {}
+    types: dict[str, dict[str, dict[str, tuple[int, ...]]]] = {}
     """By advertiser, campaign and `type/part`: the measures before, and then after. The campaign "" is the total."""
 
 
@@ -187,7 +184,6 @@ class Switch(_Record, frozen=True):
     needs_lists: bool = False
 
 
-@levels.since(6)
 class CaughtUp(_Record, frozen=True):
     """The minutes [start, end), which closed during the epoch's activation, change to it beside another's replay."""
 
@@ -295,7 +291,7 @@ class Expire(_Record, frozen=True):
     """Whether it may pass the start of an unfinished replay, which then begins at the floor."""
     spares: bool = False
     """That replay keeps the minutes for which it has all counts, so that invoices still get its credit."""
-    counts_floor: Annotated[int | UnsetType, levels.Since(6)] = UNSET
+    counts_floor: int | UnsetType = UNSET
     """Only where counts have a retention of their own. Then either floor may stay where it is."""
 
 
@@ -327,7 +323,6 @@ class Filed(Rewrite, frozen=True):
     """The position that it was computed at. None in the logs of earlier releases, which kept no uninvoiced counts."""
 
 
-@levels.since(5)
 class Sources(_Record, frozen=True):
     """Sets what is remembered of imported files, if none has changed since `seen`. An empty value forgets one."""
 
@@ -356,19 +351,16 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
-@levels.since(5)
 class Planned(_Record, frozen=True):
     """These new stripes are to take the partition's impressions. With none, its own log is."""
 
     stripes: tuple[int, ...]
 
 
-@levels.since(5)
 class Unplanned(_Record, frozen=True):
     """The present logs stay after all."""
 
 
-@levels.since(5)
 class Drained(_Record, frozen=True):
     """The present logs stop taking impressions: the home at once, and stripes at the next barrier."""
 
@@ -376,14 +368,12 @@ class Drained(_Record, frozen=True):
     """The position of the `Planned` record."""
 
 
-@levels.since(5)
 class Opened(_Record, frozen=True):
     """The planned logs take over. The others retire once their impressions are archived."""
 
     plan: int
 
 
-@levels.since(5)
 class Gathered(_Record, frozen=True):
     """The next stretch of each of `Spread.seats`. Its entry has a position for each event, and then one for itself."""
 
@@ -398,17 +388,14 @@ class Gathered(_Record, frozen=True):
     """The same under the pending epoch, if all stripes could screen and count under it."""
 
 
-@levels.since(5)
 class Announced(_Record, frozen=True):
     """A barrier begins, with the terms that are due at this record."""
 
 
-@levels.since(5)
 class Passed(_Record, frozen=True):
     """Every stripe has been gathered exactly to its copy of the barrier, so the barrier's windows close here."""
 
 
-@levels.since(5)
 class Recounted(_Record, frozen=True):
     """The counts that a tally lacked in the minutes before `until`, from the stripes' archives."""
 
@@ -416,27 +403,24 @@ class Recounted(_Record, frozen=True):
     tally: Tally
     until: int
     counts: bytes
-    hashed: Annotated[int, levels.Since(6)] = 0
+    hashed: int = 0
     """A minute of very many rows takes several records. This is the tally's next `hashed`."""
-    begins_again: Annotated[bool, levels.Since(6)] = False
+    begins_again: bool = False
     """It brings no counts. The leader could get the sum from no replica, so all of it is owed."""
 
 
-@levels.since(5)
 class SealedStripes(_Record, frozen=True):
     """As `Sealed`, for some of the stripes."""
 
     runs: tuple[RunRef, ...]
 
 
-@levels.since(5)
 class Adopted(_Record, frozen=True):
     """In a stripe's log: the later entries are under this barrier."""
 
     barrier: Barrier
 
 
-@levels.since(5)
 class Released(_Record, frozen=True):
     """In a stripe's log: its home has archived the positions up to `through`, so the stripe may drop them."""
 
