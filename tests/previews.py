@@ -4,7 +4,7 @@ from collections import defaultdict
 from operator import sub
 from typing import Any
 
-from kestrel.slowpath.replay import compare
+from kestrel.slowpath.comparing import compare
 
 
 def preview(store: Any, blocks: Any, schedule: Any, number: int, start: int, end: int, frozen: Any = ()) -> dict:

@@ -1,4 +1,3 @@
-import errno
 import os
 
 import psutil
@@ -45,6 +44,7 @@ VERSION_1 = {
 def test_a_control_groups_limits_count_and_its_page_cache_is_free(tmp_path, groups, files):
     root = machine(tmp_path, groups, files)
     assert (resources.free_memory(root), resources.cores(root)) == (40 * MIB, 1)
+    assert resources.total_memory(root) == 100 * MIB
 
 
 def test_without_limits_the_machines_figures_count(tmp_path):
@@ -52,17 +52,6 @@ def test_without_limits_the_machines_figures_count(tmp_path):
     for root in tmp_path / "nothing", machine(tmp_path, "4:memory:/\n2:cpu:/", unlimited):
         assert resources.free_memory(root) == pytest.approx(psutil.virtual_memory().available, rel=0.2)
         assert resources.cores(root) == len(os.sched_getaffinity(0))
-
-
-@pytest.mark.parametrize(("free", "short"), [(99, True), (101, False)])
-def test_the_last_answer_stands_while_memory_cant_be_measured(monkeypatch, free, short):
-    def unreadable():
-        raise OSError(errno.EMFILE, "Too many open files")
-
-    watch = resources.MemoryWatch(100)
-    for measure in lambda: free, unreadable:
-        monkeypatch.setattr(resources, "free_memory", measure)
-        assert watch.is_short() is short
 
 
 def test_a_file_in_memory_needs_no_support_from_python_and_is_not_inherited(monkeypatch):

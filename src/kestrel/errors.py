@@ -67,6 +67,10 @@ class Unreadable(Unavailable):
     """Stored bytes could not be read. That says nothing about them, so it is no reason to cut or delete them."""
 
 
+class JobKilled(Unavailable):
+    """A background job's process ended, or ran out of memory. A smaller job may succeed."""
+
+
 class JobFailed(KestrelError):
     """A background job raised an error that nobody expected."""
 

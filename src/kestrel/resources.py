@@ -18,8 +18,6 @@ _MEMORY_FILES = (
     ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),  # Version 1 of control groups
 )
 """A limit, the usage that it applies to, and the prefix of the figures that include child groups."""
-_FASTEST_GROWTH_PER_S = 2 << 30
-_LONGEST_UNWATCHED_S = 5.0
 _MFD_CLOEXEC = 1
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -39,19 +37,13 @@ def free_memory(root: Path = Path("/")) -> int:
     return max(0, free)
 
 
-class MemoryWatch:
-    """Looking takes a millisecond, so it looks again only when the spare memory could have been used up."""
-
-    def __init__(self, least: int) -> None:
-        self._least, self._spare, self._look_at = least, 0, float("-inf")
-
-    def is_short(self) -> bool:
-        """While the kernel's figures can't be read, as when descriptors have run out, the last answer stands."""
-        if (now := time.monotonic()) >= self._look_at:
-            with contextlib.suppress(OSError):
-                self._spare = free_memory() - self._least
-                self._look_at = now + min(_LONGEST_UNWATCHED_S, self._spare / _FASTEST_GROWTH_PER_S)
-        return self._spare < 0
+def total_memory(root: Path = Path("/")) -> int:
+    total = psutil.virtual_memory().total
+    for group in _groups(root, "memory"):
+        for limit, _, _ in _MEMORY_FILES:
+            with contextlib.suppress(OSError, ValueError):
+                total = min(total, int((group / limit).read_text()))
+    return total
 
 
 def memory_file(name: str) -> int:

@@ -234,6 +234,8 @@ class Log:
 
 
 class Wal:
+    full = False
+
     def __init__(self, world, process, disk, on_synced):
         self.world, self.process, self.disk, self.on_synced = world, process, disk, on_synced
         self.unsynced = []

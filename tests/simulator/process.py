@@ -15,7 +15,7 @@ from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import shares
 from kestrel.epochs.staging import Task, run_task
-from kestrel.errors import KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
+from kestrel.errors import JobKilled, KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.node.node import Node
@@ -28,6 +28,7 @@ from kestrel.storage.store import FileStore, MissingFiles, Unfetchable
 from kestrel.stripes import ending, service
 from kestrel.timeline.records import Placed
 from kestrel.troubles import Troubles
+from kestrel.workers.scales import Scales
 from tests.simulator import deferring, failing_calls, stripes
 from tests.simulator.disk import Wal
 from tests.simulator.loop import OWNER
@@ -257,7 +258,7 @@ class Background:
         self._calls, self._jobs_store = world.disks[process.name].calls, FileStore(world.store_for(process.name))
         self.store = failing_calls.Store(self._jobs_store.root, self._calls)
         self.helpers, self.spreading = Counter(), set()
-        self._deaths = 0
+        self._deaths, self.scales = 0, Scales()
 
     def die(self):
         self._deaths += 1
@@ -279,7 +280,7 @@ class Background:
             raise
         await asyncio.sleep(self.world.random.expovariate(100 if lane == "read" else 3))
         if deaths != self._deaths:
-            raise Unavailable(f"the {lane} process ended")
+            raise JobKilled(f"the {lane} process ended")
         return result
 
     async def read(self, *job):

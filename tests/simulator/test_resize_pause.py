@@ -35,7 +35,7 @@ def steps_at_a_small_scale():
 
     with (
         patch.object(Background, "run", run),
-        patch.multiple("kestrel.fastpath.state", STEP_BYTES=STEP_BYTES, SPREAD_STEP_BYTES=3 * STEP_BYTES),
+        patch("kestrel.fastpath.state.STEP_BYTES", STEP_BYTES),
         patch.object(tails, "PIECE_BYTES", STEP_BYTES // 6),
     ):
         yield

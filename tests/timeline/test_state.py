@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
-from kestrel.fastpath.state import QUIET_BYTES, State
+from kestrel.fastpath.state import QUIET_BYTES, STEP_BYTES, STEP_EVENTS, State
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.timeline.epochs import Replay
@@ -127,3 +127,19 @@ def summary(state):
     verdicts = {position: flags.tolist() for position, flags in state.verdicts().items()}
     counts = state.fold.digest(0, END_OF_TIME), state.pending_events, state.unarchived_bytes
     return state.timeline.snapshot(), verdicts, counts, state.next_step()
+
+
+@pytest.mark.parametrize("scale", [1, 1 / 4])
+def test_a_step_takes_only_so_many_events_however_short_they_are_and_the_next_is_due_at_once(scale):
+    state, router = State(SETTINGS, None), Router(1)
+    for time in NOW - 1, NOW:
+        write(state, time)
+        assert cut_over(state, time)
+    event = {"id": "e", "type": "click", "advertiser": "a", "campaign": "c", "time": NOW}
+    router.add(json.dumps([event] * (STEP_EVENTS // 100)).encode(), True)
+    [chunk] = router.drain()
+    for _ in range(int(101 * scale) + 1):
+        write(state, NOW, chunk.rows, chunk.count, events=True)
+    assert state.unarchived_bytes < scale * STEP_BYTES
+    step = state.next_step(scale=scale)
+    assert state.mark_at(step.through).events == scale * STEP_EVENTS

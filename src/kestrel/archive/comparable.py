@@ -17,17 +17,22 @@ WIDTH = len(COUNT_NAMES) + 1
 
 
 def read_comparable(path: Path, ref: FileRef, edges: Integers, only: list[bytes] | None = None) -> Iterator[Series]:
-    """`read_batches`, with a fifth value: a checksum of the campaign's other rows, which adds up as those do."""
+    """`read_batches` in all spaces of campaigns, as `comparable` rows."""
     for space in campaign_spaces(path):
         wanted = None if only is None else [*map(space.prefix.__add__, only)]
         for batch in read_batches(path, ref, edges, in_space(space), wanted):
-            ((_, rows),) = batch.by_space()
-            values = np.zeros((WIDTH, len(rows)), np.int64)
-            if space.type:
-                values[-1] = _weights(space) @ rows.values
-            else:
-                values[:-1] = rows.values
-            yield Series(rows.keys, rows.key, rows.minute, values)
+            yield from comparable(batch)
+
+
+def comparable(counts: Series) -> Iterator[Series]:
+    """Rows by campaign, with a fifth value: a checksum of the campaign's other rows, which adds up as those do."""
+    for space, rows in counts.by_space():
+        values = np.zeros((WIDTH, len(rows)), np.int64)
+        if space.type:
+            values[-1] = _weights(space) @ rows.values
+        else:
+            values[:-1] = rows.values
+        yield Series(rows.keys, rows.key, rows.minute, values)
 
 
 def comparable_tables(old: pa.Table, new: pa.Table) -> Iterator[pa.Table]:

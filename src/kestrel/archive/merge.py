@@ -10,7 +10,7 @@ from kestrel.archive.series import Series
 PIECE_ROWS = 500_000
 
 
-def merge_pages(sources: Iterable[Iterator[Series]], combine: np.ufunc) -> Iterator[Series]:
+def merge_pages(sources: Iterable[Iterator[Series]], combine: np.ufunc, scale: float = 1) -> Iterator[Series]:
     """Each source gives pages in key order. So do the pieces that come out, and no two of them share a key."""
     pages = [filter(len, source) for source in sources]
     heads = {source: head for source in pages if (head := next(source, None))}
@@ -21,7 +21,7 @@ def merge_pages(sources: Iterable[Iterator[Series]], combine: np.ufunc) -> Itera
         complete = heads[source].keys[-1]
         ready.append(heads.pop(source))
         rows += len(ready[-1])
-        if rows >= PIECE_ROWS:
+        if rows >= scale * PIECE_ROWS:
             # No source has anything up to `complete` beyond the page that it is at.
             for other, head in list(heads.items()):
                 cut = bisect_right(head.keys, complete)

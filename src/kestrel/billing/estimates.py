@@ -8,11 +8,10 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
-from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
-from kestrel.archive.series import Series, Sum, in_space
+from kestrel.archive.series import Series
 from kestrel.archive.tally import count_parts
 from kestrel.billing import charges, ledger
 from kestrel.billing.books import Billable, View
@@ -26,13 +25,12 @@ from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import between, replay_end
 from kestrel.counting.spaces import MARK
 from kestrel.settings import END_OF_TIME, Settings
-from kestrel.slowpath.replay import screen_range, served_and_staged
+from kestrel.slowpath.comparing import served_and_staged, totals_by_campaign
+from kestrel.slowpath.replay import screen_range
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
-
-_NO_ROWS = Series([], np.empty(0, np.int64), np.empty(0, np.int64), np.empty((4, 0), np.int64))
 
 
 class Change(Struct):
@@ -141,12 +139,11 @@ def _compare(
     frozen: Sequence[Range],
 ) -> dict[str, Parts]:
     """The same for the exact minutes, from blocks. They are one part, under the number 0."""
-    sides, shown = (Sum(np.add), Sum(np.add)), list(served_and_staged(blocks, schedule, epoch, start, end, frozen))
-    for (side, block, minutes), path in zip(shown, store.need(block for _, block, _ in shown), strict=True):
-        for space in campaign_spaces(path):
-            for rows in read_batches(path, block, np.array(minutes), in_space(space)):
-                sides[side].add(rows)
-    return _differences(*(each.result() or _NO_ROWS for each in sides))
+    found = defaultdict[str, Parts](dict)
+    for sides in totals_by_campaign(store, served_and_staged(blocks, schedule, epoch, start, end, frozen)):
+        for advertiser, parts in _differences(*sides).items():
+            found[advertiser].setdefault(0, {}).update(parts[0])
+    return dict(found)
 
 
 def _differences(before: Series, after: Series) -> dict[str, Parts]:

@@ -77,10 +77,16 @@ class _Recount:
 
     async def _count(self, lane: Lane) -> None:
         """Adds what was archived since the last time."""
+        with self._node.workers.scales.attempt("replay", self._partition.number) as scale:
+            await self._run_tasks(lane, scale)
+
+    async def _run_tasks(self, lane: Lane, scale: float) -> None:
         partition, timeline = self._partition, self._partition.timeline
         after, through = self._counted, timeline.archived
         new = [file for file in timeline.select("archive", self._start, self._end) if after < file.last]
-        for minutes in plan_tasks(new, [(self._start, self._end)] if new else [], after, through, [(0, self._epoch)]):
+        for minutes in plan_tasks(
+            new, [(self._start, self._end)] if new else [], after, through, [(0, self._epoch)], scale
+        ):
             files = [file for file in timeline.archives_around(*minutes) if file.first <= through]
             route, scope = partition.replica.route, (after, through, *minutes, self._end)
             task = staging.Task(partition.number, timeline.settings, self._exempting(), files, *scope, route.nodes)

@@ -10,7 +10,7 @@ from kestrel.archive.comparable import read_comparable
 from kestrel.archive.series import Sum, key_range, run_starts, split_key
 from kestrel.counting.epoch import Schedule
 from kestrel.settings import DAY_MINUTES
-from kestrel.slowpath.replay import served_and_staged
+from kestrel.slowpath.comparing import Shown, served_and_staged
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, joined
 from kestrel.timeline.files import FileRef
@@ -20,8 +20,6 @@ MINUTE_ROWS = 2_000_000
 """Past this many counts by the minute, days are compared instead, so that the switch isn't put off."""
 RANGES = 20_000
 """Kept for one replay in one partition. A campaign that has more than its share gets one that covers them."""
-
-_Shown = list[tuple[int, FileRef, Range]]
 
 
 def with_minutes(
@@ -36,7 +34,7 @@ def with_minutes(
 ) -> Restatement:
     """Adds the minutes in which these blocks' served and staged counts differ."""
     keys = sorted(key_range(name, campaign)[0] for name, listed in restated.campaigns.items() for campaign in listed)
-    shown = list(served_and_staged(blocks, schedule, number, start, end, frozen)) if keys else []
+    shown = served_and_staged(blocks, schedule, number, start, end, frozen) if keys else []
     rough = restated.rough
     if (found := _differing(store, shown, keys, 1)) is None:
         found, rough = _differing(store, shown, keys, DAY_MINUTES) or {}, True
@@ -51,7 +49,7 @@ def with_minutes(
     return replace(restated, minutes=minutes, rough=rough)
 
 
-def _differing(store: FileStore, shown: _Shown, keys: list[bytes], step: int) -> dict[bytes, list[Range]] | None:
+def _differing(store: FileStore, shown: list[Shown], keys: list[bytes], step: int) -> dict[bytes, list[Range]] | None:
     total, room = Sum(np.add), MINUTE_ROWS
     for side, block, (low, high) in shown:
         low, high = max(low, block.start), min(high, block.end)

@@ -1,6 +1,6 @@
 """What a replay's switch does to each advertiser's billable counts. It runs in a worker, just before the switch."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import chain, islice, zip_longest
 from typing import Any
@@ -11,7 +11,7 @@ from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs.changed_minutes import with_minutes
 from kestrel.epochs.changed_types import with_types
-from kestrel.slowpath.replay import compare
+from kestrel.slowpath.comparing import compare
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef
@@ -70,20 +70,31 @@ def compare_totals(
     If there isn't room for every changed campaign, advertisers take turns to list their most changed one.
     """
     totals: dict[str, tuple[int, ...]] = {}
-    changed: dict[str, list[_Row]] = defaultdict(list)
+    changed, candidates = Counter[str](), list[_Row]()
     for (advertiser, campaign), before, after in compare(store, blocks, schedule, number, start, end, frozen):
         counts = (*before[:2], *after[:2])
         totals[advertiser] = _sum(totals.get(advertiser, _NOTHING), counts)
         if before != after:
-            changed[advertiser].append((advertiser, campaign, counts))
+            changed[advertiser] += 1
+            candidates.append((advertiser, campaign, counts))
+            if len(candidates) > 4 * CAMPAIGNS:  # Further rows can't give a turn to one that has none now.
+                candidates = _in_turns(candidates)
     campaigns: dict[str, dict[str, tuple[int, ...]]] = {advertiser: {} for advertiser in sorted(changed)}
-    turns = zip_longest(*(sorted(changed[advertiser], key=_most_changed) for advertiser in campaigns))
-    for advertiser, campaign, counts in islice(filter(None, chain.from_iterable(turns)), CAMPAIGNS):
+    for advertiser, campaign, counts in _in_turns(candidates):
         campaigns[advertiser][campaign] = counts
-    abridged = tuple(name for name, listed in campaigns.items() if len(listed) < len(changed[name]))
+    abridged = tuple(name for name, listed in campaigns.items() if len(listed) < changed[name])
     restated = Restatement(start, min(end, replay_end(schedule, number)), totals, campaigns, abridged)
     restated = with_types(store, restated, blocks, schedule, number, start, end, frozen)
     return with_minutes(store, restated, blocks, schedule, number, start, end, frozen)
+
+
+def _in_turns(rows: list[_Row]) -> list[_Row]:
+    """Those for which there is room."""
+    own: dict[str, list[_Row]] = defaultdict(list)
+    for row in rows:
+        own[row[0]].append(row)
+    turns = zip_longest(*(sorted(own[advertiser], key=_most_changed) for advertiser in sorted(own)))
+    return list(islice(filter(None, chain.from_iterable(turns)), CAMPAIGNS))
 
 
 def _most_changed(row: _Row) -> tuple[int, str]:

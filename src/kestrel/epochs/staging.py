@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -18,7 +18,7 @@ from kestrel.epochs.dispatch import Dispatcher
 from kestrel.epochs.host import Host
 from kestrel.epochs.retention import is_paused
 from kestrel.epochs.turns import AskTurn, Turns, Unused
-from kestrel.errors import Conflict, Unavailable, Unconfirmed
+from kestrel.errors import Conflict, JobKilled, Unavailable, Unconfirmed
 from kestrel.files.drafts import on_one_machine
 from kestrel.files.nearness import in_bucket, nearest
 from kestrel.files.slices import summaries
@@ -222,6 +222,8 @@ class _Round:
         self._order = orders.known(node.view, replay.epoch.number)
         self._avoid_until: dict[str, float] = {}
         self._timeout = TASK_TIMEOUT_S
+        self._scale, self._is_outgrown = 1.0, False
+        """What the present tasks were planned with, and whether that has been halved since."""
         self._drafts_until = 0.0 if replay.rounds or replay.done else node.now().monotonic + DRAFT_S
 
     async def run(self, holding_steps: bool = False, despite_pause: bool = False) -> None:
@@ -235,10 +237,9 @@ class _Round:
             return
         extents = await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
         if holding_steps:
-            for minutes in list(
-                each_task(extents, self.replay.gaps(), self.after, self.through, [(0, self.replay.epoch)])
-            ):
-                await self._publish(await run_task(self.node, self._task(*minutes), "step"))
+            with self.node.workers.scales.attempt("replay", self.partition.number) as self._scale:
+                for minutes in list(self._each_task(extents)):
+                    await self._publish(await run_task(self.node, self._task(*minutes), "step"))
             return
         most = FIRST_TASKS
         while await self._run_tasks(extents, most):
@@ -246,6 +247,7 @@ class _Round:
 
     async def _run_tasks(self, extents: Extents, most: int) -> bool:
         """Plans and runs the next tasks. Returns whether the round is to go on."""
+        self._scale, self._is_outgrown = self.node.workers.scales.of("replay", self.partition.number), False
         dispatcher = Dispatcher(self.node, self.partition.number, self._attempt, self._publish)
         places = await summaries(self.partition.timeline.table, _places, "archive")
         if any(self.after < last_in_bucket for _, last_in_bucket in places):
@@ -260,7 +262,7 @@ class _Round:
             workers.append(asyncio.create_task(dispatcher.run(anywhere)))
         together = asyncio.gather(*workers)
         try:
-            while not together.done() and self._is_ordered():
+            while not (together.done() or self._is_outgrown) and self._is_ordered():
                 await asyncio.wait([together], timeout=PUBLISH_EVERY_S)
                 await self._publish_all(finished)
             await self._publish_all(finished)
@@ -270,19 +272,22 @@ class _Round:
             for worker in workers:
                 worker.cancel()
             await asyncio.gather(together, *workers, return_exceptions=True)
-        return is_cut and self._is_ordered() and self.replay.rounds == rounds
+        return (is_cut or self._is_outgrown) and self._is_ordered() and self.replay.rounds == rounds
 
     async def _plan(self, extents: Extents, nodes: int, most: int) -> tuple[list[Range], list[Range]]:
         """The tasks for the holders of their files, the last one first, and those for any node."""
         held: list[Range] = []
         anywhere: list[Range] = []
-        tasks = each_task(extents, self.replay.gaps(), self.after, self.through, [(0, self.replay.epoch)], nodes)
-        for number, minutes in enumerate(itertools.islice(tasks, most), 1):
+        for number, minutes in enumerate(itertools.islice(self._each_task(extents, nodes), most), 1):
             read = [file for file in self.partition.timeline.select("archive", *minutes) if self.after < file.last]
             (anywhere if in_bucket(read) else held).append(minutes)
             if number % PLANNED_AT_ONCE == 0:
                 await asyncio.sleep(0)
         return held[::-1], anywhere
+
+    def _each_task(self, extents: Extents, nodes: int = 1) -> Iterator[Range]:
+        schedule = [(0, self.replay.epoch)]
+        return each_task(extents, self.replay.gaps(), self.after, self.through, schedule, nodes, self._scale)
 
     def _is_ordered(self) -> bool:
         return self._order == orders.known(self.node.view, self.replay.epoch.number)
@@ -315,6 +320,8 @@ class _Round:
             self._avoid_until[executor] = self.node.now().monotonic + AVOID_S
             if isinstance(error, Unconfirmed) and self.node.now().monotonic - began >= self._timeout:
                 self._timeout *= 2
+            if isinstance(error, JobKilled):
+                self._is_outgrown |= self.node.workers.scales.halve("replay", self.partition.number, self._scale)
             return None
         finally:
             (pacer.spare_helpers if spare else pacer.helpers)[executor] -= 1

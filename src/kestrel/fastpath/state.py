@@ -50,16 +50,16 @@ from kestrel.timeline.timeline import Timeline
 
 log = logging.getLogger(__name__)
 
-STEP_BYTES = 96 << 20
-"""The most log that one step of the slow path takes on."""
-SPREAD_STEP_BYTES = 3 * STEP_BYTES
-"""The same for each log of a spread partition that has fallen behind. Its steps wait for their slowest part and for two
-rounds of copies, so it catches up only by taking fewer."""
+STEP_BYTES, STEP_EVENTS = 96 << 20, 750_000
+"""The most log that one step of the slow path takes on. A short event takes ten times its size in a step's memory."""
+SPREAD_STEPS = 3
+"""A spread partition that has fallen behind takes this many times as much. Its steps wait for their slowest part and
+for two rounds of copies, so it catches up only by taking fewer."""
 STEP_EVERY_MS = 30_000
 OVERDUE_CLOSING_MS = 75_000
 """An idle partition leaves its step to the next closing, unless log time stands still for this long."""
 CLEAR_AHEAD_MS = 1500
-CLEARED_BYTES = STEP_BYTES // 3
+CLEARED_STEPS = 1 / 3
 """This long before a closing, that much log gets a step of its own, so that windows wait only for a short one."""
 AMEND_EVERY_MS = 10_000
 QUIET_BYTES = 256 << 10
@@ -244,8 +244,17 @@ class State:
         return self._marks[-1].bytes
 
     @property
-    def step_bytes(self) -> int:
-        return SPREAD_STEP_BYTES if self.timeline.spread.stripes or self.timeline.spread.resize else STEP_BYTES
+    def unarchived_steps(self) -> float:
+        """How many full steps of one log the unarchived events would fill."""
+        return self._steps_until(self._marks[-1])
+
+    def _steps_until(self, mark: Mark) -> float:
+        start = self._marks[0]
+        return max((mark.bytes - start.bytes) / STEP_BYTES, (mark.events - start.events) / STEP_EVENTS)
+
+    @property
+    def steps_at_once(self) -> int:
+        return SPREAD_STEPS if self.timeline.spread.stripes or self.timeline.spread.resize else 1
 
     @property
     def is_hurried(self) -> bool:
@@ -277,7 +286,7 @@ class State:
         """Whether a window is about to wait for the slow path, or new rules or a second step's worth of log do."""
         timeline = self.timeline
         closes = bool(timeline.closings) or self._closes_within(CLEAR_AHEAD_MS // 2)
-        return closes or timeline.archived < self.hurry_until or self.unarchived_bytes > 2 * STEP_BYTES
+        return closes or timeline.archived < self.hurry_until or self.unarchived_steps > 2
 
     def _closes_within(self, milliseconds: int) -> bool:
         timeline = self.timeline
@@ -553,33 +562,33 @@ class State:
                 self._trickle.clear()
             self._trickle.append(entry.time)
 
-    def next_step(self, waited_ms: float = 0) -> Bounds | None:
+    def next_step(self, waited_ms: float = 0, scale: float = 1) -> Bounds | None:
         """What the slow path should do now, if anything. A step never crosses a closing.
 
         `waited_ms` is the real time since the last step, which passes even while log time stands still.
+        `scale` is the fraction of a full step that it may take.
         """
         timeline, marks = self.timeline, self._marks
         if len(marks) == 1:
             return None
-        most = self.step_bytes
-        through = marks[max(1, bisect_right(marks, marks[0].bytes + most, key=lambda mark: mark.bytes) - 1)]
+        through = marks[max(1, bisect_right(marks, scale * self.steps_at_once, key=self._steps_until) - 1)]
         through = min(through, self.mark_at(timeline.spread.archiving.until))
         if timeline.closings and timeline.closings[0].through <= through.position:
             closing = timeline.closings[0]
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
-        due = max(through.time - marks[0].time, waited_ms) >= self._step_interval() or timeline.spread.retiring
+        due = max(through.time - marks[0].time, waited_ms) >= self._step_interval(scale) or timeline.spread.retiring
         has_changed = timeline.archived < max(timeline.configured, self._plugin_dropped)
-        if due or timeline.deferred or self.unarchived_bytes > STEP_BYTES or has_changed:
+        if due or timeline.deferred or self.unarchived_steps > scale or has_changed:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
 
-    def _step_interval(self) -> int:
+    def _step_interval(self, scale: float) -> int:
         if not self.unarchived_events:  # Clock ticks alone would keep every file of the node's log.
             return OVERDUE_CLOSING_MS if self._closes_within(MINUTE_MS) else STEP_EVERY_MS
         if self.is_hurried:
             return 0
-        if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_bytes >= CLEARED_BYTES:
+        if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_steps >= CLEARED_STEPS * scale:
             return 0
         if not self._late:
             return STEP_EVERY_MS

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import numpy.ma  # noqa: F401  # Arrow would import it while applying an entry, when no descriptor may be left.
 
-from kestrel import dashboard, levels, limits, resources
+from kestrel import dashboard, levels, limits
 from kestrel.archive.lists import read_list
 from kestrel.audit import endpoint as audit
 from kestrel.audit import rawlog
@@ -75,6 +75,7 @@ from kestrel.troubles import Troubles
 from kestrel.workers.memory import release_now_and_then
 from kestrel.workers.pacer import Pacer
 from kestrel.workers.pool import Workers
+from kestrel.workers.shedding import MemoryGuard
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -104,7 +105,6 @@ class Node:
         self._troubles = Troubles(self.name)
         self.full = ""
         """Why this node takes no events at all, if so."""
-        self._memory = resources.MemoryWatch(limits.FREE_MEMORY_BYTES)
         self._ailing_until = 0.0
         self.restore_lock = RestoreLock(view)
         self._secrets = SecretKeeper(config, view)
@@ -121,6 +121,7 @@ class Node:
         ownership.install(self.network, config)
         read_lists_with(partial(read_list, self.files.store))
         self.workers = Workers(self)
+        self._memory = MemoryGuard(self.workers)
         self.control = Control(self)
         self.pulse = Pulse(view, self.network, lambda: self.wal.sync_seconds if self.partitions else None)
         self.pulse.on_change(self.replication.poll_all)
@@ -238,6 +239,7 @@ class Node:
             "asking for etcd's time": partial(other_clocks.ask_store, self),
             upgrading.DUTY: partial(upgrading.shut_out_previous_release, self),
             "releasing memory": release_now_and_then,
+            "watching memory": self._memory.run,
         }
         for name, duty in upkeep.items():
             self.spawn(self._troubles.keep_running(name, duty))
@@ -280,7 +282,7 @@ class Node:
             return f"disk: {self.name} can't write its log ({obstacle})"
         if self.wal.unsynced_bytes > UNSYNCED_BYTES:
             return f"disk: {self.name} is not keeping up"
-        if self._memory.is_short():
+        if self._memory.is_short:
             return f"memory: {self.name} has no room for more ids"
         return ""
 

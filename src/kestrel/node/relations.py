@@ -27,7 +27,7 @@ def broken() -> list[str]:
         "a step must begin well before the backlog refuses late events": (
             2 * state.STEP_BYTES <= limits.UNARCHIVED_BYTES // 2
         ),
-        "a step must be able to pack what it is given": state.SPREAD_STEP_BYTES <= step.MOST_PACKED_BYTES,
+        "a step must be able to pack what it is given": state.SPREAD_STEPS * state.STEP_BYTES <= step.MOST_PACKED_BYTES,
         "followers must miss several heartbeats, and agree on it, before one campaigns": (
             3 * timing.HEARTBEAT <= timing.AGREE_SILENCE < timing.SILENCE <= timing.STALL
         ),

@@ -212,8 +212,8 @@ class Partition:
         """Its steps make no progress, so it lets others lead for a long time."""
         self._shunned_until = self.node.now().monotonic + SHUNNED_S
 
-    def next_step(self) -> Bounds | None:
-        return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at))
+    def next_step(self, scale: float = 1) -> Bounds | None:
+        return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at), scale)
 
     def tail(self, after: int) -> Located:
         """The whole entries that hold the unarchived positions after this one."""

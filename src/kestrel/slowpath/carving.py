@@ -15,7 +15,7 @@ from kestrel.counting.routing import are_in_share
 from kestrel.counting.text import Mask
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
-from kestrel.slowpath.compaction import REWRITE_BYTES, rewrite_records
+from kestrel.slowpath.compaction import in_rewrites, rewrite_records
 from kestrel.storage.salvage import salvaged_archives
 from kestrel.storage.store import FileStore, MissingFiles, Source, partition_of_file
 from kestrel.timeline.files import FileRef
@@ -61,7 +61,7 @@ def carve(store: FileStore, search: Search) -> Carved:
     if rows != search.owed and not (search.in_part and rows < search.owed):
         pieces = [] if search.in_part else _unexpired(store, search, parts)
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
-    for batch in _batches(pieces):
+    for batch in in_rewrites(pieces, lambda piece: [piece[0]]):
         readings = (Reading(part).take(some) for part, some in batch)
         written += rewrite_records(store, partition, readings, _rows_in(batch), search.salt, level)
     return Carved(rows, tuple(replace(file, share=lost[0].share) for file in written))
@@ -155,15 +155,3 @@ def _parts(sources: Sequence[Source]) -> Iterator[Part]:
 
 def _positions(part: Part) -> Integers:
     return np.asarray(Reading(part).stored("position").to_numpy())
-
-
-def _batches(pieces: Sequence[_Piece]) -> Iterator[list[_Piece]]:
-    batch, size = list[_Piece](), 0
-    for piece in pieces:
-        if batch and size + piece[0].group.size > REWRITE_BYTES:
-            yield batch
-            batch, size = [], 0
-        batch.append(piece)
-        size += piece[0].group.size
-    if batch:
-        yield batch

@@ -1,10 +1,11 @@
 """Keeps each day's files few. Files of about one size are merged, so a record is rewritten only a few times."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -17,7 +18,7 @@ from kestrel.archive.merge import merge_pages
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.parquet import Origin
 from kestrel.archive.records import Packer
-from kestrel.archive.scan import Reading, Selection
+from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.series import Series, group_rows, in_space, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, is_scattered, pools
 from kestrel.archive.splice import splice
@@ -31,6 +32,8 @@ from kestrel.timeline.files import FULL_BYTES, FULL_ROWS, FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.timeline.timeline import Timeline
 
+T = TypeVar("T")
+
 MOST_INPUTS = 32
 BUSY_ROWS = 2**18
 """Archives that average this many records fill a full one within `MOST_SPLICED` files, and so are merged only once."""
@@ -40,7 +43,8 @@ QUIET_MINUTES = 60
 SCATTERED_FILES = 16
 SCATTERED_MINUTES = 2
 """Scattered files are sorted into their periods once there are that many, or one is about this old."""
-REWRITE_BYTES = 128 * 1024 * 1024
+REWRITE_BYTES, REWRITE_ROWS = 128 * 1024 * 1024, 2**21
+"""The most decoded records that are sorted at once."""
 SPLICE_ROWS = 32_768
 """Archives that average this many records have good row groups already, and are joined without decoding them."""
 MINUTE_TOTALS_ROWS = 4_000_000
@@ -273,20 +277,22 @@ def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
     return files if len(files) > 1 else []
 
 
-def compact(store: FileStore, job: Job) -> Rewrite:
-    level = max(file.level for file in job.files) + 1
-    merge = _merge_blocks if job.files[0].kind == "block" else _merge_archives
-    merged = merge(store, job, partition_of_file(job.files[0].name), level)
-    added = tuple(replace(file, share=job.files[0].share) for file in merged)
-    return Rewrite(tuple(file.name for file in job.files), added)
+def compact(store: FileStore, job: Job, scale: float = 1) -> Rewrite:
+    """It holds only `scale` times the most rows and bytes at once, and so may merge only the first few archives."""
+    if job.files[0].kind == "block":
+        files, merged = [*job.files], [*_merge_rows(store, job, scale, False), *_merge_rows(store, job, scale, True)]
+    else:
+        files, merged = _merge_archives(store, job, scale)
+    return Rewrite(tuple(file.name for file in files), tuple(replace(file, share=files[0].share) for file in merged))
 
 
-def _merge_blocks(store: FileStore, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
-    return tuple(file for views in (False, True) for file in _merge_rows(store, job, partition, level, views))
+def _next_level(files: Iterable[FileRef]) -> int:
+    return max(file.level for file in files) + 1
 
 
-def _merge_rows(store: FileStore, job: Job, partition: int, level: int, views: bool) -> tuple[FileRef, ...]:
+def _merge_rows(store: FileStore, job: Job, scale: float, views: bool) -> tuple[FileRef, ...]:
     """Those of views, or else those of campaigns."""
+    partition, level = partition_of_file(job.files[0].name), _next_level(job.files)
     blocks = [file for file in job.files if file.overlaps(job.start, job.end)]
     paths = store.need(blocks)
     if views and not any(space.view for path in paths for space in spaces_in(path)):
@@ -298,7 +304,7 @@ def _merge_rows(store: FileStore, job: Job, partition: int, level: int, views: b
                 yield from read_pages(path, file, kind, 1, *in_space(space))
 
     def pieces(kind: Kind) -> Iterator[Series]:
-        merged = merge_pages([pages(*each, kind) for each in zip(paths, blocks, strict=True)], COMBINE[kind])
+        merged = merge_pages([pages(*each, kind) for each in zip(paths, blocks, strict=True)], COMBINE[kind], scale)
         return (part for piece in merged for part in piece.during(job.start, job.end).campaigns_first())
 
     def write(contents: Mapping[Kind, Iterable[Series]]) -> tuple[FileRef, ...]:
@@ -319,20 +325,48 @@ def _merge_rows(store: FileStore, job: Job, partition: int, level: int, views: b
     return tuple(file for contents in periods for file in write(contents))
 
 
-def _merge_archives(store: FileStore, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
+def _merge_archives(store: FileStore, job: Job, scale: float) -> tuple[list[FileRef], list[FileRef]]:
+    """The files that it took, and those that replace them."""
     store.need(job.files)
-    for file in job.files:
-        store.verify(file)
-    archives = [file for file in job.files if file.kind == "archive"]
     retained = Selection(Minutes(job.start, job.end))
-    parts = retained.parts(store, archives)
-    rows, size = sum(part.group.rows for part in parts), sum(part.group.size for part in parts)
-    quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
-    large = rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
+    parts = {file: retained.parts(store, [file]) for file in job.files if file.kind == "archive"}
+    archives, fitting = list(parts), next(in_rewrites(parts, lambda file: parts[file], scale))
+    splices = not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives) and (
+        _have_good_groups(parts) or len(fitting) == 1 < len(archives)
+    )
+    stems = {file.stem for file in (archives if splices else fitting)}
+    for file in (taken := [file for file in job.files if file.stem in stems]):
+        store.verify(file)
+    partition, level = partition_of_file(archives[0].name), _next_level(taken)
     origin = Origin(job.position, job.start, archives[0].share) if job.position else None
-    if large and not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives):
-        return splice(store, partition, archives, level, origin)
-    return rewrite_records(store, partition, map(retained.open, parts), rows, job.salt, level, origin)
+    if splices:
+        return taken, [*splice(store, partition, archives, level, origin)]
+    merged: list[FileRef] = []
+    for some in in_rewrites((part for file in fitting for part in parts[file]), lambda part: [part], scale):
+        rows = sum(part.group.rows for part in some)
+        merged += rewrite_records(store, partition, map(retained.open, some), rows, job.salt, level, origin)
+    return taken, merged
+
+
+def _have_good_groups(archives: Mapping[FileRef, Sequence[Part]]) -> bool:
+    groups = [part.group for parts in archives.values() for part in parts]
+    rows, size = sum(group.rows for group in groups), sum(group.size for group in groups)
+    quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
+    return rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
+
+
+def in_rewrites(items: Iterable[T], parts_of: Callable[[T], Sequence[Part]], scale: float = 1) -> Iterator[list[T]]:
+    """As many at a time as `rewrite_records` may hold, and at least one."""
+    batch, rows, size = list[T](), 0, 0
+    for item in items:
+        own_rows, own_size = sum(p.group.rows for p in parts_of(item)), sum(p.group.size for p in parts_of(item))
+        if batch and (rows + own_rows > scale * REWRITE_ROWS or size + own_size > scale * REWRITE_BYTES):
+            yield batch
+            batch, rows, size = [], 0, 0
+        batch.append(item)
+        rows, size = rows + own_rows, size + own_size
+    if batch:
+        yield batch
 
 
 def rewrite_records(
@@ -344,7 +378,7 @@ def rewrite_records(
     level: int,
     origin: Origin | None = None,
 ) -> tuple[FileRef, ...]:
-    """An archive and its index for each period. The records, of which there are about `rows`, must fit in memory."""
+    """An archive and its index for each period. It holds all the records, of which there are about `rows`."""
     packer, verdicts, versions = Packer(rows, salt), [], set()
     for reading in readings:
         versions.add(reading.part.group.definition)

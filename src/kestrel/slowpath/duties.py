@@ -24,7 +24,7 @@ from kestrel.slowpath.striped_closing import count_closing
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
-from kestrel.storage.store import Unfetchable
+from kestrel.storage.store import Unfetchable, partition_of_file
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Expire, Missing, Rewrite, Sealed
 from kestrel.timeline.timeline import Timeline
@@ -38,8 +38,13 @@ COMPACTION_MARGIN_BYTES = 4096 * MIB
 
 async def step(node: Host, partition: Partition, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
+    with node.workers.scales.attempt("step", partition.number) as scale:
+        return await _step(node, partition, patience, scale)
+
+
+async def _step(node: Host, partition: Partition, patience: Patience, scale: float) -> bool:
     async with partition.stepping, Unpublished(node) as unpublished:
-        bounds, timeline = partition.next_step(), partition.timeline
+        bounds, timeline = partition.next_step(scale), partition.timeline
         if bounds is None:
             return False
         job = Step(
@@ -111,7 +116,7 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
     (after, since), until = timeline.unsealed(), timeline.settings.generation(timeline.exact_until)
     absent = *job.absent, *timeline.absent.values()
     incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in absent)
-    if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.full:
+    if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.wal.full:
         sealing = Sealing(partition.number, after, timeline.archived, since, until, timeline.exact_until, job.schedule)
         if run := await node.workers.run("step", seal_ids, sealing):
             await partition.propose(Sealed(replace(run, file=replace(run.file, holders=partition.replica.route.nodes))))
@@ -149,7 +154,8 @@ async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:
     """Merges on this node. The result has no copies yet."""
     if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
         node.files.require_room(size + min(held_bytes // 4, COMPACTION_MARGIN_BYTES))
-    return await node.workers.run("compact", compact, job)
+    with node.workers.scales.attempt("compact", partition_of_file(job.files[0].name)) as scale:
+        return await node.workers.run("compact", compact, job, scale)
 
 
 async def backfill(node: Host, partition: Partition) -> bool:

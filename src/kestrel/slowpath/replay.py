@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import replace
-from itertools import count
 
 import numpy as np
 from msgspec import Struct
@@ -12,11 +11,10 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.archive import packing, sharing
-from kestrel.archive.comparable import WIDTH, read_comparable
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Part, Selection
-from kestrel.archive.series import Series, distinct, run_starts, split_key
+from kestrel.archive.series import Series, distinct
 from kestrel.archive.tally import (
     Counted,
     batches_of,
@@ -32,14 +30,13 @@ from kestrel.counting.definition import COUNT_NAMES, Counter
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
-from kestrel.counting.schedule import replay_end
 from kestrel.counting.screening import Raising, exemptions_of, screen
 from kestrel.counting.shares import Share
 from kestrel.files.slices import summaries
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.store import FileStore
-from kestrel.timeline.absences import Range, keeping
-from kestrel.timeline.files import FileRef, visible
+from kestrel.timeline.absences import Range
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.timeline.unjudged import coarsened
 
@@ -59,10 +56,15 @@ Extents = NDArray[np.number]
 
 
 def plan_tasks(
-    files: Iterable[FileRef], gaps: Iterable[tuple[int, int]], after: int, through: int, schedule: Schedule = ()
+    files: Iterable[FileRef],
+    gaps: Iterable[tuple[int, int]],
+    after: int,
+    through: int,
+    schedule: Schedule = (),
+    scale: float = 1,
 ) -> list[tuple[int, int]]:
     """Ranges of minutes that tile the gaps, sized by the records that they hold in the positions (after, through]."""
-    return list(each_task(extents_of(files), gaps, after, through, schedule))
+    return list(each_task(extents_of(files), gaps, after, through, schedule, scale=scale))
 
 
 def extents_of(files: Iterable[FileRef]) -> Extents:
@@ -95,9 +97,18 @@ async def plan_slowly(timeline: Timeline, gaps: Sequence[Range]) -> list[Range]:
 
 
 def each_task(
-    extents: Extents, gaps: Iterable[Range], after: int, through: int, schedule: Schedule, nodes: int = 1
+    extents: Extents,
+    gaps: Iterable[Range],
+    after: int,
+    through: int,
+    schedule: Schedule,
+    nodes: int = 1,
+    scale: float = 1,
 ) -> Iterator[Range]:
-    """`plan_tasks`, one at a time. Tasks are smaller if there would be too few for that many nodes."""
+    """`plan_tasks`, one at a time. Tasks are smaller if there would be too few for that many nodes.
+
+    `scale` is the fraction of the most records that a task may have. It has one minute at least.
+    """
     if not len(archives := extents[(extents[:, 4] > after) & (extents[:, 3] <= through)]):
         yield from gaps
         return
@@ -105,7 +116,7 @@ def each_task(
     # A task holds its counts in memory. With sums or views, a record counts once for each row that it may make.
     rows = max((epoch.rows_for_an_event() for _, epoch in schedule if epoch.has_measures()), default=1)
     most = TASK_RECORDS if nodes == 1 else min(TASK_RECORDS, max(SHARED_TASK_RECORDS, totals[-1] * rows / nodes))
-    most, most_if_long = most / rows, LONG_TASK_RECORDS / rows
+    most, most_if_long = min(most, scale * TASK_RECORDS) / rows, scale * LONG_TASK_RECORDS / rows
 
     def reach(records: float) -> int:
         return int(np.interp(records, totals, minutes, right=2**31))
@@ -279,35 +290,3 @@ def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
     """To the minutes in which the parts have selected records. In a later round there are few."""
     minutes = [distinct(selection.open(part).events().minute) for part in parts]
     return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))
-
-
-def served_and_staged(
-    blocks: Sequence[FileRef], schedule: Schedule, number: int, start: int, end: int, frozen: Sequence[Range]
-) -> Iterator[tuple[int, FileRef, Range]]:
-    """Side 0 or 1, a block, and minutes in which it is on that side. Frozen minutes keep the served blocks."""
-    end = min(end, replay_end(schedule, number))
-    for side, epochs in enumerate((schedule, keeping(frozen, schedule, [(0, Epoch(number))]))):
-        yield from ((side, *each) for each in visible(blocks, epochs, start, end))
-
-
-def compare(
-    store: FileStore,
-    blocks: Sequence[FileRef],
-    schedule: Schedule,
-    number: int,
-    start: int,
-    end: int,
-    frozen: Sequence[Range],
-) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
-    """Each advertiser and campaign, with its served and its staged counts, as `read_comparable` has them."""
-    places: dict[bytes, int] = defaultdict(count().__next__)
-    sums = np.zeros((0, 2, WIDTH), np.int64)
-    shown = list(served_and_staged(blocks, schedule, number, start, end, frozen))
-    for (side, block, minutes), path in zip(shown, store.need(block for _, block, _ in shown), strict=True):
-        for rows in read_comparable(path, block, np.array(minutes)):
-            own = np.fromiter(map(places.__getitem__, rows.keys), np.int64, len(rows.keys))
-            if len(places) > len(sums):
-                sums = np.pad(sums, ((0, len(places)), (0, 0), (0, 0)))
-            sums[own, side] += np.add.reduceat(rows.values, run_starts(rows.key), axis=1).T
-    for key, (before, after) in zip(places, sums[: len(places)].tolist(), strict=True):
-        yield split_key(key), before, after

@@ -140,7 +140,7 @@ async def _shorten_backlog(partition: Partition, inheritance: Inheritance) -> bo
         await inheritance.load()
         if not SHORT_STEP_S < (took_s := partition.node.now().monotonic - began) < PROGRESS * last_took_s:
             # If the stripes' steps fall behind, one log's would too.
-            return partition.state.unarchived_bytes <= partition.state.step_bytes and not timeline.closings
+            return partition.state.unarchived_steps <= partition.state.steps_at_once and not timeline.closings
         last_took_s = took_s
     return False
 

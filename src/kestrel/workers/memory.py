@@ -1,8 +1,11 @@
 """Memory policy for nodes and their workers."""
 
 import asyncio
+import contextlib
 import ctypes
+from pathlib import Path
 
+import psutil
 import pyarrow as pa
 
 KEPT_BYTES = 512 * 1024 * 1024
@@ -32,6 +35,21 @@ def release_freed_memory() -> None:
     pa.default_memory_pool().release_unused()
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
+
+
+def heap_bytes(pid: int) -> int:
+    """What a process holds that no file backs, or 0 if it has ended."""
+    with contextlib.suppress(psutil.Error, OSError):
+        memory = psutil.Process(pid).memory_info()
+        return int(memory.rss - memory.shared)
+    return 0
+
+
+def volunteer_for_oom_killer(score: int) -> None:
+    """Out of memory, the kernel takes this process as larger by so many thousandths of all memory: see proc(5)."""
+    with contextlib.suppress(OSError):
+        path = Path("/proc/self/oom_score_adj")
+        path.write_text(str(min(1000, int(path.read_text()) + score)))
 
 
 async def release_now_and_then() -> None:

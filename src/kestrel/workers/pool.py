@@ -10,24 +10,26 @@ import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
-from typing import Any, Literal, TypeVar, cast, get_args
+from typing import Any, Literal, NamedTuple, TypeVar, cast, get_args
 
 from kestrel import python
 from kestrel.counting.threads import CannotFork
-from kestrel.errors import KestrelError, Overloaded, Unavailable
+from kestrel.errors import JobKilled, KestrelError, Overloaded, Unavailable
 from kestrel.partition.screen import may_screen
-from kestrel.resources import memory_file
+from kestrel.resources import memory_file, total_memory
 from kestrel.storage.store import with_files
 from kestrel.workers import wire
 from kestrel.workers.fair import PROMPT, FairQueue, Haste
 from kestrel.workers.forking import Child, ForkServer
 from kestrel.workers.host import Host
 from kestrel.workers.liveness import is_stopped, signs_of_life
+from kestrel.workers.memory import heap_bytes
 from kestrel.workers.meter import Meter
 from kestrel.workers.pacer import Pace
 from kestrel.workers.priority import can_return_from_idle, on_spare_cores
 from kestrel.workers.ranges import answer_ranges
-from kestrel.workers.worker import STOP_SIGNAL, idle, stoppable
+from kestrel.workers.scales import Scales
+from kestrel.workers.worker import BACKGROUND_LANES, STOP_SIGNAL, idle, release, stoppable
 
 T = TypeVar("T")
 Lane = Literal[
@@ -60,6 +62,9 @@ STOP_EVERY_S = 0.05
 IDLE_EXIT_S = 180.0
 BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "ids", "lists", "compact", "audit"), 10.0
 """Their jobs come in bursts, leave much memory behind, and cache nothing that the next burst needs."""
+KEPT_LANES = ("step", "read", "rules")
+"""Live work needs what their processes hold, so those stay even when memory is short."""
+RESTING_S = 30.0
 PREPARE_EVERY_S = 5.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
@@ -68,6 +73,23 @@ STALLED_S: dict[Lane, float] = {"read": 0.2, "stream": 0.2, "series": 2.0, "scan
 """After so long, its readers may turn to other replicas. It is left alive, as it may only be waiting for the bucket."""
 
 _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+class Footprint(NamedTuple):
+    """A worker's process, as a shortage of memory sees it."""
+
+    lane: Lane
+    is_busy: bool
+    returnable: int
+    """The bytes that it would give back if it had no jobs."""
+
+    @property
+    def is_kept(self) -> bool:
+        return self.lane in KEPT_LANES
+
+    @property
+    def is_background(self) -> bool:
+        return self.lane in BACKGROUND_LANES
 
 
 class _Process:
@@ -79,6 +101,8 @@ class _Process:
         self.meter = meter
         self.has_answered = self.ended = False
         self.used = time.monotonic()
+        self.resting = 0, float("-inf")
+        """What it held just after its last `release`, and when."""
         self._replies: deque[asyncio.Future[list[bytes]]] = deque()
         self._signs: tuple[float, ...] = ()
         self._stirred = 0.0
@@ -123,7 +147,7 @@ class _Process:
             self._jobs.transport.abort()
             while self._replies:
                 if not (waiter := self._replies.popleft()).done():
-                    waiter.set_exception(Unavailable(self._ending))
+                    waiter.set_exception(JobKilled(self._ending))
 
 
 class _Worker:
@@ -135,6 +159,7 @@ class _Worker:
         """Whether its jobs may begin `on_spare_cores`. Not if this node lacks the right to bring them back."""
         self.process: _Process | None = None
         self.prepared = float("-inf")
+        self.is_releasing = False
         self._queued = 0
         self.sends_ahead = lane in ("read", "stream", "series")
         self.clients = FairQueue(READ_TURNS, READ_TURNS_EACH) if self.sends_ahead else FairQueue(1, 1)
@@ -183,6 +208,21 @@ class _Worker:
             self.silent_s(now) > HUNG_S or (not process.busy and now - process.used > idle_s)
         ):
             process.kill()
+
+    def footprint(self, process: _Process) -> Footprint:
+        resting, since = process.resting
+        kept = resting if time.monotonic() < since + RESTING_S else 0
+        return Footprint(self.lane, process.busy, max(0, heap_bytes(process.child.pid) - kept))
+
+    async def release(self) -> None:
+        """It runs between two jobs, and so shows what the process needs without any."""
+        try:
+            with contextlib.suppress(KestrelError):
+                await self.run(wire.pack((release, ())))
+                if process := self.running:
+                    process.resting = heap_bytes(process.child.pid), time.monotonic()
+        finally:
+            self.is_releasing = False
 
     def silent_s(self, now: float) -> float:
         return process.silent_s(now, self.node.pacer.holds(process.child.pid)) if (process := self.running) else 0.0
@@ -257,6 +297,7 @@ class Workers:
         self.node = node
         self._forks = ForkServer(node.files.store.root)
         self._lanes = {lane: _Worker(node, lane, self._forks) for lane in get_args(Lane)}
+        self.scales = Scales(total_memory())
 
     async def run(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
         """Calls `function(store, *arguments)` in the lane's process. The arguments are copied before this yields."""
@@ -328,6 +369,20 @@ class Workers:
 
         if self._lanes[lane].running:
             self.node.spawn(tell())
+
+    def footprints(self) -> list[Footprint]:
+        return [worker.footprint(process) for worker in self._lanes.values() if (process := worker.running)]
+
+    def release_memory(self) -> None:
+        """Has the kept processes return what they have freed, as soon as their present jobs have ended."""
+        for lane, worker in self._lanes.items():
+            if lane in KEPT_LANES and worker.running and not worker.is_releasing:
+                worker.is_releasing = True
+                self.node.spawn(worker.release())
+
+    def end(self, lane: Lane) -> None:
+        if process := self._lanes[lane].running:
+            process.kill()
 
     async def retire(self) -> None:
         """Idle and hung processes end. Any replica may have to answer within a second, so it keeps its reader."""

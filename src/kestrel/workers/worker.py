@@ -23,8 +23,8 @@ from kestrel.archive.index import index_name
 from kestrel.archive.lists import read_list
 from kestrel.counting.lists import read_lists_with
 from kestrel.counting.threads import plugin_threads
-from kestrel.errors import JobFailed, KestrelError, Unavailable
-from kestrel.shortage import is_shortage
+from kestrel.errors import JobFailed, JobKilled, KestrelError, Unavailable
+from kestrel.shortage import find_shortage
 from kestrel.storage import disk
 from kestrel.storage.ranges import STEP_CACHE_BYTES, RangeCache
 from kestrel.storage.reader import ColdPath
@@ -32,7 +32,7 @@ from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.workers import wire
 from kestrel.workers.forking import end_with_parent, serve_forks
-from kestrel.workers.memory import keep_freed_memory, release_freed_memory
+from kestrel.workers.memory import keep_freed_memory, release_freed_memory, volunteer_for_oom_killer
 from kestrel.workers.meter import publish_traffic
 from kestrel.workers.priority import become_idle
 from kestrel.workers.ranges import RangeLine
@@ -57,6 +57,8 @@ NICENESS = {
 }
 IDLE_LANES = ("replay", "breakdown")
 """They take only what live work leaves, in equal shares."""
+BACKGROUND_LANES = ("compact", "audit", *IDLE_LANES)
+"""Nothing live waits for their jobs."""
 PRELOADED = ("kestrel.node.node", "pyarrow.parquet")
 """The first imports the module of every job. A plugin's is imported only by a worker that needs it."""
 STOP_SIGNAL = signal.SIGURG
@@ -113,6 +115,11 @@ def idle(store: FileStore) -> None:
     """A job that only starts its process."""
 
 
+def release(store: FileStore) -> None:
+    """A job that returns what earlier ones have freed."""
+    release_freed_memory()
+
+
 def stoppable(store: FileStore, function: Callable[..., Any], *arguments: Any) -> Any:
     """Runs a job that changes nothing, until it ends or `STOP_SIGNAL` arrives."""
     running = False
@@ -152,7 +159,8 @@ def _take_lane(lane: str) -> None:
     os.nice(NICENESS[lane])
     if lane in IDLE_LANES:
         become_idle()
-    if lane in ("step", "recount", "compact", "audit", *IDLE_LANES):
+    volunteer_for_oom_killer(1000 if lane in BACKGROUND_LANES else 500)
+    if lane in ("step", "recount", *BACKGROUND_LANES):
         keep_freed_memory()
     pa.set_cpu_count(1)
     pa.set_io_thread_count(1)
@@ -165,8 +173,9 @@ def _run(store: FileStore, job: list[bytes]) -> tuple[bool, Any]:
     except KestrelError as error:
         return False, error
     except Exception as error:
-        if is_shortage(error):
-            return False, Unavailable(f"a background job lacked memory, threads or descriptors: {error!r}")
+        if shortage := find_shortage(error):
+            kind = JobKilled if isinstance(shortage, MemoryError) else Unavailable
+            return False, kind(f"a background job lacked memory, threads or descriptors: {error!r}")
         if isinstance(error, OSError):
             return False, Unavailable(f"a background job could not use the disk: {error}")
         traceback.print_exc()

@@ -10,6 +10,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.node.node import Node
 from kestrel.node.report import work_of
 from kestrel.storage.store import with_files
+from kestrel.workers.scales import Scales
 from tests.simulator import disk
 from tests.simulator.fleet import etcd
 from tests.simulator.loop import OWNER
@@ -116,7 +117,7 @@ class Workers:
     """A job runs at once, on a copy of its arguments, and its result arrives later."""
 
     def __init__(self, node):
-        self._node, self._process = node, OWNER.get()
+        self._node, self._process, self.scales = node, OWNER.get(), Scales()
 
     async def run(self, lane, function, *arguments):
         files, random, packed = self._node.files, self._process.world.random, pickle.dumps(arguments, 5)

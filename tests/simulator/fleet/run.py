@@ -86,7 +86,7 @@ def _machine():
         "kestrel.node.node.Workers": Workers,
         "kestrel.node.node.release_now_and_then": never,
         "kestrel.node.node.scrub_logs": never,
-        "kestrel.resources.MemoryWatch.is_short": lambda self: False,
+        "kestrel.node.node.MemoryGuard.run": lambda self: never(),
         "kestrel.slowpath.step.read_located": iter,
         "kestrel.slowpath.subtotals.read_located": iter,
         "kestrel.slowpath.tail.read_located": iter,

@@ -1,0 +1,114 @@
+"""Adds up the served and the staged blocks of a replay by campaign, holding only so many campaigns at a time."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from itertools import count
+
+import numpy as np
+
+from kestrel.archive.block import campaign_spaces, read_batches
+from kestrel.archive.comparable import WIDTH, comparable
+from kestrel.archive.series import ALL_KEYS, Series, in_space, run_starts, split_key
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.schedule import replay_end
+from kestrel.counting.spaces import COUNT_NAMES, MARK, split_space
+from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import Range, keeping
+from kestrel.timeline.files import FileRef, visible
+
+HELD_KEYS = 2**17
+"""With more, the blocks are read in several passes, each for a range of campaigns."""
+
+Shown = tuple[int, FileRef, Range]
+"""Side 0 or 1, a block, and minutes in which it is on that side."""
+
+
+def served_and_staged(
+    blocks: Sequence[FileRef], schedule: Schedule, number: int, start: int, end: int, frozen: Sequence[Range]
+) -> list[Shown]:
+    """Frozen minutes keep the served blocks."""
+    end = min(end, replay_end(schedule, number))
+    sides = enumerate((schedule, keeping(frozen, schedule, [(0, Epoch(number))])))
+    return [(side, *each) for side, epochs in sides for each in visible(blocks, epochs, start, end)]
+
+
+class _Totals:
+    """Of both sides, for the campaigns in [low, high). Once they are too many, it lowers `high`."""
+
+    def __init__(self, low: bytes) -> None:
+        self.low, self.high = low, ALL_KEYS[1]
+        self._places: dict[bytes, int] = defaultdict(count().__next__)
+        self._sums = np.zeros((0, 2, len(COUNT_NAMES)), np.int64)
+        self._is_present = np.zeros((0, 2), np.bool_)
+
+    def add(self, side: int, rows: Series) -> None:
+        own = np.fromiter(map(self._places.__getitem__, rows.keys), np.int64, len(rows.keys))
+        if (held := len(self._places)) > len(self._sums):
+            self._sums = np.pad(self._sums, ((0, held), (0, 0), (0, 0)))
+            self._is_present = np.pad(self._is_present, ((0, held), (0, 0)))
+        self._sums[own, side] += np.add.reduceat(rows.values, run_starts(rows.key), axis=1).T
+        self._is_present[own, side] = True
+        if held > HELD_KEYS:
+            self._drop_last_quarter()
+
+    def _drop_last_quarter(self) -> None:
+        names = [key if key < MARK else split_space(key)[1] for key in self._places]
+        ordered = sorted(set(names))
+        if len(ordered) > 1:
+            self.high = ordered[len(ordered) * 3 // 4]
+            kept = [name < self.high for name in names]
+            keys = [key for key, is_kept in zip(self._places, kept, strict=True) if is_kept]
+            self._sums, self._is_present = self._sums[: len(kept)][kept], self._is_present[: len(kept)][kept]
+            self._places = defaultdict(count(len(keys)).__next__, zip(keys, count()))
+
+    def sides(self) -> tuple[Series, Series]:
+        keys = sorted(self._places)
+        order = np.fromiter(map(self._places.__getitem__, keys), np.int64, len(keys))
+        served, staged = (
+            Series(keys, np.arange(len(keys)), np.zeros(len(keys), np.int64), self._sums[order, side].T).take(
+                np.flatnonzero(self._is_present[order, side])
+            )
+            for side in (0, 1)
+        )
+        return served, staged
+
+
+def totals_by_campaign(store: FileStore, shown: Sequence[Shown], basic: bool = True) -> Iterator[tuple[Series, Series]]:
+    """The served and the staged totals, in rows at minute 0, for one range of campaigns after another.
+
+    They have the rows of added types and sums, and the `basic` ones if those are wanted.
+    """
+    paths, low = store.need(block for _, block, _ in shown), ALL_KEYS[0]
+    while low < ALL_KEYS[1]:
+        totals = _Totals(low)
+        for (side, block, minutes), path in zip(shown, paths, strict=True):
+            for space in campaign_spaces(path)[0 if basic else 1 :]:
+                for batch in read_batches(path, block, np.array(minutes), in_space(space, (low, totals.high))):
+                    if not len(rows := batch.within(in_space(space, (low, totals.high)))):
+                        break
+                    totals.add(side, rows)
+        yield totals.sides()
+        low = totals.high
+
+
+def compare(
+    store: FileStore,
+    blocks: Sequence[FileRef],
+    schedule: Schedule,
+    number: int,
+    start: int,
+    end: int,
+    frozen: Sequence[Range],
+) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
+    """Each advertiser and campaign, with its served and its staged counts, as `comparable` has them."""
+    for sides in totals_by_campaign(store, served_and_staged(blocks, schedule, number, start, end, frozen)):
+        parts = [
+            replace(rows, values=np.pad(rows.values, ((WIDTH, 0) if side else (0, WIDTH), (0, 0))))
+            for side, totals in enumerate(sides)
+            for rows in comparable(totals)
+        ]
+        if parts:
+            both = Series.merge(parts, np.add)
+            for key, values in zip(both.keys, both.values.T.tolist(), strict=True):
+                yield split_key(key), values[:WIDTH], values[WIDTH:]
