@@ -1,5 +1,6 @@
 """Compactions and comparisons hold only so much at a time, and give the same results."""
 
+import contextlib
 import random
 
 import pytest
@@ -8,9 +9,11 @@ from kestrel.archive import layout
 from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs import restating
+from kestrel.errors import JobKilled
 from kestrel.settings import DAY_MINUTES
-from kestrel.slowpath import compaction, comparing
+from kestrel.slowpath import compaction, comparing, replay
 from kestrel.timeline.records import BeginEpoch
+from kestrel.workers.scales import Scales
 from tests.slowpath.world import MIDNIGHT, World, event
 
 START = MIDNIGHT - 40 * DAY_MINUTES
@@ -94,3 +97,19 @@ def test_a_comparison_in_many_passes_equals_one_in_a_single_pass(world, monkeypa
     for name, listed in restating.compare_totals(*view).campaigns.items():
         own = sorted(everyone.campaigns[name].items(), key=lambda each: (each[1][2] - each[1][0], each[0]))
         assert listed == dict(own[:2])
+
+
+@pytest.mark.parametrize("fits", [True, False], ids=["tasks of three minutes fit", "nothing fits"])
+async def test_an_audits_tasks_halve_and_no_minute_is_counted_twice(world, monkeypatch, fits):
+    async def run(task):
+        if not fits or (done and task[1] - task[0] > 3):
+            raise JobKilled("the audit process ended")
+        done.extend(range(*task))
+
+    monkeypatch.setattr(replay, "TASK_RECORDS", 100)
+    world.send(*(event(str(n), START + n % 40) for n in range(400)))
+    world.settle()
+    done = []
+    with contextlib.nullcontext() if fits else pytest.raises(JobKilled):
+        await replay.run_in_tasks(Scales(), 0, world.timeline, (START, START + 40), run)
+    assert done == list(range(START, START + 40 * fits))

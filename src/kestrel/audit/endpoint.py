@@ -18,8 +18,8 @@ from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.windows import check_raw
 from kestrel.slowpath.patience import await_deferred
-from kestrel.slowpath.replay import plan_slowly
-from kestrel.timeline.absences import outside
+from kestrel.slowpath.replay import plan_slowly, run_in_tasks
+from kestrel.timeline.absences import Range, outside
 from kestrel.times import format_minute, parse_minute
 from kestrel.topics import topic
 
@@ -129,15 +129,19 @@ async def _plan(node: Host, request: PlanAudit) -> AuditPlan:
 
 
 async def _audit_slice(node: Host, request: AuditSlice) -> Findings:
-    partition, start, end = await source.confirmed(node, request.partition), request.start, request.end
+    partition, findings = await source.confirmed(node, request.partition), Findings()
 
-    async def attempt() -> Findings:
+    async def attempt(start: int, end: int) -> Findings:
         await await_deferred(partition)
         timeline = partition.timeline
         check_raw(timeline, start)
         timeline.check_recountable(start, end)
-        evidence = Evidence.of(timeline, request.advertiser, start, end)
-        return await read_files(node, partition, "audit", evidence.files, compare, evidence, request.covered)
+        evidence, covered = Evidence.of(timeline, request.advertiser, start, end), request.covered | findings.covered
+        return await read_files(node, partition, "audit", evidence.files, compare, evidence, covered)
+
+    async def add(minutes: Range) -> None:
+        findings.add(await with_new_snapshots(partial(attempt, *minutes)))
 
     async with node.workers.turn("audit", request.advertiser or ""):
-        return await with_new_snapshots(attempt)
+        await run_in_tasks(node.workers.scales, partition.number, partition.timeline, (request.start, request.end), add)
+    return findings

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -32,6 +32,7 @@ from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.screening import Raising, exemptions_of, screen
 from kestrel.counting.shares import Share
+from kestrel.errors import JobKilled
 from kestrel.files.slices import summaries
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.store import FileStore
@@ -39,6 +40,7 @@ from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.timeline.unjudged import coarsened
+from kestrel.workers.scales import Scales
 
 TASK_RECORDS = 32_000_000
 """Larger tasks take more memory and save no time."""
@@ -84,16 +86,32 @@ async def survey(timeline: Timeline, start: int, end: int) -> Extents:
     return extents_in(timeline, start, end)
 
 
-async def plan_slowly(timeline: Timeline, gaps: Sequence[Range]) -> list[Range]:
+async def plan_slowly(timeline: Timeline, gaps: Sequence[Range], scale: float = 1) -> list[Range]:
     """`plan_tasks` over all that is archived, for a node's loop."""
     if not gaps:
         return []
     extents, tasks = await survey(timeline, gaps[0][0], gaps[-1][1]), []
-    for task in each_task(extents, gaps, 0, timeline.archived, timeline.schedule):
+    for task in each_task(extents, gaps, 0, timeline.archived, timeline.schedule, scale=scale):
         tasks.append(task)
         if len(tasks) % _PLANNED_AT_ONCE == 0:
             await asyncio.sleep(0)
     return tasks
+
+
+async def run_in_tasks(
+    scales: Scales, partition: int, timeline: Timeline, minutes: Range, run: Callable[[Range], Awaitable[None]]
+) -> None:
+    """For audits and other recounts. It runs the tasks in order, and plans smaller ones if one is killed."""
+    start, end = minutes
+    while start < end:
+        scale = scales.of("audit", partition)
+        try:
+            for task in await plan_slowly(timeline, [(start, end)], scale):
+                await run(task)
+                start = task[1]
+        except JobKilled:
+            if not scales.halve("audit", partition, scale):
+                raise
 
 
 def each_task(
