@@ -81,6 +81,17 @@ def run(cluster, *arguments):
     return json.loads(result.stdout)
 
 
+def confirm(cluster):
+    assert (result := cluster.cli("cluster", "confirm")).returncode == 0, result.stderr
+
+
+def restore(cluster, backup):
+    """Keeps the tokens, and confirms."""
+    outcome = run(cluster, "restore", backup, "--keep-tokens")
+    confirm(cluster)
+    return outcome
+
+
 def refusal(cluster, *arguments):
     result = cluster.cli(*map(str, arguments))
     assert result.returncode == 1 and "Traceback" not in result.stderr, result.stderr

@@ -14,7 +14,7 @@ def test_the_first_definition_survives_a_restore_and_a_further_backup(start_clus
     for source, copy in ("backup", "second"), ("second", "third"):
         cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
         assert ok(cluster.get("/v1/epochs/1"))["definition"] != 1
-        story.run(cluster, "restore", tmp_path / source, "--keep-tokens")
+        story.restore(cluster, tmp_path / source)
         for node in range(3):
             wait_until(lambda: ok(cluster.get("/v1/epochs/1", node=node))["definition"] == 1)  # noqa: B023
         story.run(cluster, "backup", tmp_path / copy)

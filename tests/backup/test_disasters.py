@@ -44,7 +44,7 @@ def test_a_restoring_cluster_holds_clients_off_and_revives_no_token(old, tmp_pat
         honest = [old.kept, issue(old.kept)]
         new.restart(0, 1, 2)  # The logs then skip positions, as a restore makes them do.
         new.wait_healthy()
-        assert run(new, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
+        assert story.restore(new, old.folder)["outcome"] == "restored"
         new.stop()
         new.start()
         assert story.total(story.counts(new, old.start, old.start + 2 * DAY)) == 240
@@ -63,11 +63,11 @@ def test_more_revocations_than_fit_in_one_request_outlast_a_backup_and_a_restore
     with Cluster(first, *FLAGS, "--restoring") as new:
         begin = {"backup": Restoration(Folder(old.folder)).id, "settings": new.status()["settings"], "revoked": many}
         ok(new.post("/v1/restore", begin | {"keep_tokens": True}))
-        run(new, "restore", old.folder, "--keep-tokens")
+        story.restore(new, old.folder)
         run(new, "backup", tmp_path / "backup")
         assert len(Mirror.read(new.node_dir(0)).items) < 100
     with Cluster(second, *FLAGS, "--restoring") as newer:
-        run(newer, "restore", tmp_path / "backup", "--keep-tokens")
+        story.restore(newer, tmp_path / "backup")
         for node in range(3):
             wait_until(lambda node=node: newer.get("/v1/token", token=old.revoked, node=node).status == 401)
         assert newer.get("/v1/token", token=old.kept).status == 200
@@ -87,7 +87,7 @@ def test_a_sender_sends_again_what_a_restore_lost(old, start_cluster, tmp_path):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         lose_store(doomed)
         doomed.start("--restoring")
-        run(doomed, "restore", old.folder, "--keep-tokens")
+        story.restore(doomed, old.folder)
 
     async def send():
         async with AsyncClient(doomed.gateways[0], doomed.admin_token) as client, client.sender() as sender:

@@ -9,7 +9,7 @@ import pytest
 from kestrel.cli import admin_token
 from kestrel.errors import Invalid
 from kestrel.http.tokens import Kind, Signer, Token, Tokens
-from tests.backup.story import FLAGS, refusal, run
+from tests.backup.story import FLAGS, confirm, refusal, run
 from tests.backup.tokens import END, KEEP, command, expect, issue, restored, successor
 
 
@@ -56,6 +56,7 @@ def test_all_old_tokens_end_whatever_the_clocks_showed_and_stay_ended(start_clus
         ended += [issue(third, "ingest", each) for each in leaked]
         valid += [issue(third, "ingest", each) for each in (own, valid[-1], third.admin_token)]
         run(third, "restore", backup, KEEP)
+        confirm(third)
         expect(third, valid=[*valid, issue(third, "analyst")], ended=ended)
     with restored(old, tmp_path / "fourth", END) as fourth:
         assert run(fourth, "restore", backup, END)["outcome"] == "already restored"

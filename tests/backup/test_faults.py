@@ -208,7 +208,7 @@ def test_an_epoch_that_only_some_partitions_had_switched_rolls_forward(start_clu
         assert wait(backup.take()).shared.orders[0].finished_events is None
     assert [(each.last_epoch, each.has_finished(2, True)) for each in backup._progress] == [(2, False), (2, True)]
     new = start_cluster(*FLAGS, nodes=4)
-    run(new, "restore", folder.root, "--keep-tokens")
+    story.restore(new, folder.root)
     story.reach(new, 2, "active")
     found = story.counts(new, start, start + 2 * DAY)
     assert found == story.counts(old, start, start + 2 * DAY)

@@ -4,7 +4,7 @@ import base64
 import shutil
 
 from kestrel.http.tokens import Kind, Tokens
-from tests.backup.story import FLAGS, refusal, run
+from tests.backup.story import FLAGS, confirm, refusal, run
 from tests.backup.tokens import END, KEEP, command, expect, issue, namespace_of, restored, revoke, successor
 from tests.cluster import Etcd, wait_until
 from tests.serving.reading import ok
@@ -45,6 +45,7 @@ def test_other_namespaces_add_their_revocations_and_nothing_else(start_cluster, 
             assert result.returncode == 0 and "retired" not in result.stderr, result.stderr
             assert "were read from the old cluster" in result.stderr
             assert result.stderr.count("an earlier restore, could not be read") == 1
+            confirm(new)
             expect(new, valid=[sender, old.admin_token], ended=[leaked, leaked_later])
 
 
@@ -74,6 +75,7 @@ def test_it_says_if_etcd_lacks_revocations_or_knows_of_a_retired_secret(start_cl
         etcd.start(0)
         with successor(old, tmp_path / "new", *in_etcd) as new:
             assert "of the old cluster could not be read" in new.cli("restore", backup, KEEP).stderr
+            confirm(new)
             expect(new, valid=[kept], ended=[leaked])
 
 

@@ -31,7 +31,7 @@ def test_more_orders_than_fit_in_one_request_are_restored(start_cluster, tmp_pat
     manifest.shared.orders.extend(orders)
     (folder.root / MANIFEST).write_bytes(envelope_of(manifest))
     new = start_cluster(*FLAGS, "--restoring")
-    assert run(new, "restore", folder.root, "--keep-tokens")["outcome"] == "restored"
+    assert story.restore(new, folder.root)["outcome"] == "restored"
     run(new, "backup", tmp_path / "again")
     assert Folder(tmp_path / "again").read()[1].shared.orders == orders
 
@@ -63,6 +63,6 @@ def test_a_receipt_outlasts_two_restores(start_cluster, tmp_path):
         (folder := tmp_path / f"restored{turn}").mkdir()
         shutil.copy(first.dir / "secret", folder)
         with Cluster(folder, *FLAGS, "--restoring") as new:
-            run(new, "restore", tmp_path / f"backup{turn}", "--keep-tokens")
+            story.restore(new, tmp_path / f"backup{turn}")
             run(new, "backup", tmp_path / f"backup{turn + 1}")
             assert ok(new.get(f"/v1/receipts/{receipt}")) == {"saved": True}

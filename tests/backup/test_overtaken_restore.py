@@ -58,7 +58,7 @@ def test_it_goes_on_with_the_update(old, start_cluster, monkeypatch, capsys, mom
     assert "was updated meanwhile" in capsys.readouterr().err
     assert story.total(story.counts(new, START, START + 2 * DAY)) == 290
     assert story.raw_log(new, START, START + 2 * DAY) == story.raw_log(old, START, START + 2 * DAY)
-    assert run(new, "restore", old.backup, "--keep-tokens")["outcome"] == "already restored"
+    assert story.restore(new, old.backup)["outcome"] == "already restored"
 
 
 def test_it_does_not_go_on_with_another_clusters_backup(old, start_cluster, monkeypatch):

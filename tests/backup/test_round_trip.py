@@ -46,7 +46,7 @@ def new(old, tmp_path_factory):
     folder = tmp_path_factory.mktemp("restored")
     shutil.copy(old.cluster.dir / "secret", folder)
     with Cluster(folder, *FLAGS, nodes=5) as cluster:
-        assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
+        assert story.restore(cluster, old.folder)["outcome"] == "restored"
         yield cluster
     shutil.rmtree(folder)
 
@@ -57,7 +57,7 @@ def test_a_larger_cluster_gives_the_same_answers(old, new):
     assert story.raw_log(new, old.start, old.end) == old.log
     story.check_books(new, old.invoice, old.start, old.end)
     assert story.total(story.counts(new, old.end, this_minute() + MINUTE)) == 2
-    assert run(new, "restore", old.folder, "--keep-tokens")["outcome"] == "already restored"
+    assert story.restore(new, old.folder)["outcome"] == "already restored"
 
 
 def test_readers_from_after_the_backup_are_told(old, new):
@@ -94,7 +94,7 @@ def test_life_goes_on_after_a_restore_and_after_a_second_one(old, new, start_clu
     run(new, "backup", tmp_path / "second")
     cursor = ok(new.get("/v1/counts", old.query))["cursor"]
     third = start_cluster(*FLAGS)
-    run(third, "restore", tmp_path / "second", "--keep-tokens")
+    story.restore(third, tmp_path / "second")
     assert ok(third.get("/v1/counts", old.query))["cursor"] > cursor
     assert third.get("/v1/counts", old.query | {"after": old.late_cursor}).status != 200
     for cluster in new, third:
@@ -134,7 +134,7 @@ def test_a_half_restored_cluster_is_closed_and_a_rerun_finishes(old, start_clust
             cluster.get("/v1/backup", node=node),
         ):
             assert reply.status == 503 and "being restored" in reply.json()["detail"]
-    assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
+    assert story.restore(cluster, old.folder)["outcome"] == "restored"
     assert story.counts(cluster, old.start, old.end) == old.counts
 
 
@@ -158,7 +158,7 @@ def test_clients_that_were_already_connected_are_held_off(old, start_cluster):
             return not line or b'"stale":true' in line or b"restore" in line
 
         wait_until(goes_stale_or_ends, "the open stream to stop showing fresh zeros", 30)
-    assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
+    assert story.restore(cluster, old.folder)["outcome"] == "restored"
 
 
 def test_refusals_change_nothing(old, start_cluster, tmp_path):
@@ -187,7 +187,7 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
     assert victim.name in refusal(cluster, "restore", folder, "--check")
     assert victim.name in refusal(cluster, "restore", folder, "--keep-tokens")
     shutil.copy(old.folder / victim.relative_to(folder), victim)
-    run(cluster, "restore", folder, "--keep-tokens")
+    story.restore(cluster, folder)
     assert story.counts(cluster, old.start, old.end) == old.counts
 
     for path in folder.glob("files/*/*"):

@@ -71,7 +71,7 @@ def test_a_cursor_from_after_the_last_event_works_after_a_restore(start_cluster,
     (tmp_path / "new").mkdir()
     shutil.copy(cluster.dir / "secret", tmp_path / "new")
     with Cluster(tmp_path / "new", *FLAGS, "--restoring") as new:
-        run(new, "restore", folder, "--keep-tokens")
+        story.restore(new, folder)
         wait_until(lambda: ok(new.get("/v1/counts", query)))
         ok(new.get("/v1/counts", query | {"after": cursor}))
 

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 
-from tests.backup.story import FLAGS, run
+from tests.backup.story import FLAGS, confirm, run
 from tests.cluster import KESTREL, Cluster, wait_until
 
 KEEP, END = "--keep-tokens", "--end-tokens"
@@ -23,9 +23,9 @@ def statuses(cluster, *tokens):
     return [cluster.get("/v1/token", token=token).status for token in tokens]
 
 
-def expect(cluster, *, valid=(), ended=()):
+def expect(cluster, *, valid=(), ended=(), waiting=()):
     """At every gateway. A failure names the token."""
-    for status, tokens in (401, ended), (200, valid):
+    for status, tokens in (401, ended), (503, waiting), (200, valid):
         for number, token in enumerate(tokens):
 
             def holds(token=token, status=status):
@@ -56,4 +56,5 @@ def restored(old, folder, choice, *flags):
     """From the backup beside that folder."""
     with successor(old, folder, *flags) as new:
         run(new, "restore", folder.parent / "backup", choice)
+        confirm(new)
         yield new

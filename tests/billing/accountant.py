@@ -64,7 +64,10 @@ class Accountant:
 
     def shown(self, invoice: Invoice) -> dict[str, Any]:
         """As the API gives it."""
-        books, name = View.of(self.world.timeline, self.advertiser), invoice_id(0, self.advertiser, *invoice.period)
+        books, name = (
+            View.of(self.world.timeline, self.advertiser),
+            invoice_id(0, self.advertiser, invoice, self.world.timeline.level),
+        )
         return dict(json.loads(b"".join(documents.invoice(self.world.store, books, name, invoice, shows_author=False))))
 
     def prepare_filing(self) -> Filed | None:

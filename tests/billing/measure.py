@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from kestrel.billing.books import Charge, Heading, Invoice, View, books_of, invoice_id
+from kestrel.billing.books import Charge, Heading, Invoice, View, books_of, period_id
 from kestrel.billing.charges import price
 from kestrel.billing.filing import plan_filing
 from kestrel.billing.stored import encode
@@ -50,7 +50,7 @@ def main(folder: Path) -> None:
             counts = {f"campaign-{n}": (draw.randrange(10**7), draw.randrange(10**5)) for n in range(CAMPAIGNS)}
             charge = Charge(start, end, ((start, end, 1),), price({start: counts}, tariff, 2), {})
             value = encode(Invoice(month + 1, start, end, None, world.now, "USD", "0.00", 0, USD, charge, (), 1, 2))
-            key = invoice_id(0, clerk.advertiser, start, end)
+            key = period_id(0, clerk.advertiser, start, end)
             world.propose(Book(clerk.advertiser, books_of(timeline, clerk.advertiser).version, key, value, start))
             unfiled[clerk.advertiser].entries[key] = value
             if number % 1000 == 0:

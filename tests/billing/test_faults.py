@@ -63,7 +63,7 @@ def test_requests_repeated_through_takeovers_bill_everything_once(
     story.run(cluster, "backup", tmp_path / "backup")
     cluster.stop()
     restored = start_cluster("--partitions", "1")
-    story.run(restored, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(restored, tmp_path / "backup")
     check_books(restored, answers, times)
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from kestrel.archive import plain, scan
 from kestrel.audit import sampling
 from kestrel.billing import leader, verifying
-from kestrel.billing.books import Invoice, invoice_id
+from kestrel.billing.books import Invoice, View, ids_by_period
 from kestrel.errors import Expired
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.absences import Absence
@@ -37,11 +37,15 @@ def verify(world: World, invoice: Invoice) -> dict[str, Any]:
     outbox: Any = SimpleNamespace(check_room=lambda _: None, offer=lambda _, pieces: json.loads(b"".join(pieces)))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(leader.source, "confirmed", confirmed)
-        return asyncio.run(leader.Clerk(node, outbox).verify(leader.Verify(0, invoice_id(0, "a1", *invoice.period))))
+        return asyncio.run(leader.Clerk(node, outbox).verify(leader.Verify(0, ids(world)[invoice.period])))
 
 
-def names(*minutes: int) -> list[str]:
-    return [invoice_id(0, "a1", minute, minute + 1) for minute in minutes]
+def ids(world: World) -> dict[tuple[int, int], str]:
+    return ids_by_period(View.of(world.timeline, "a1").invoices(world.store, Invoice))
+
+
+def names(world: World, *minutes: int) -> list[str]:
+    return [ids(world)[minute, minute + 1] for minute in minutes]
 
 
 def adjusting(folder: Path, late: dict[int, int] | None = None) -> tuple[World, Invoice]:
@@ -107,7 +111,7 @@ def test_differences_of_neighbours_do_not_cancel(tmp_path: Path, monkeypatch: py
     monkeypatch.setattr(verifying, "checked_recount", miscount)
     verdict = verify(world, invoice)
     assert not verdict["ok"]
-    assert {each["invoice"] for each in verdict["differences"]} == {*names(*MINUTES[3:5])}
+    assert {each["invoice"] for each in verdict["differences"]} == {*names(world, *MINUTES[3:5])}
 
 
 def test_only_the_periods_without_records_are_left_out(tmp_path: Path) -> None:
@@ -117,7 +121,7 @@ def test_only_the_periods_without_records_are_left_out(tmp_path: Path) -> None:
     timeline.floor = MINUTES[2]
     timeline.absent[lost.name] = Absence(lost, MINUTES[20], MINUTES[22], accepted=True)
     verdict = verify(world, invoice)
-    assert (verdict["ok"], verdict["expired"]) == (True, names(*MINUTES[:2], *MINUTES[20:22]))
+    assert (verdict["ok"], verdict["expired"]) == (True, names(world, *MINUTES[:2], *MINUTES[20:22]))
     timeline.absent[lost.name] = Absence(lost, START, START + 1, accepted=True)
     with pytest.raises(Expired, match="shown but not verified"):
         verify(world, invoice)

@@ -37,7 +37,7 @@ def test_a_backup_outlives_the_clusters_objects_and_a_restored_cluster_makes_its
 
     for flags in ("--archive", s3.url), ():
         new = start_cluster(*FLAGS, "--restoring", *flags)
-        assert run(new, "restore", backup, "--keep-tokens")["outcome"] == "restored"
+        assert story.restore(new, backup)["outcome"] == "restored"
         if flags:
             assert all(key_of(file).startswith(f"history/{new.status()['cluster']}/") for file in offload(new))
         assert (story.counts(new, START, END), story.raw_log(new, START, END)) == (counts, log)

@@ -121,7 +121,7 @@ def test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_rest
     (folder := tmp_path / "restored").mkdir()
     shutil.copy(cluster.dir / "secret", folder)
     with Cluster(folder, *FLAGS, "--restoring") as restored:
-        story.run(restored, "restore", tmp_path / "backup", "--keep-tokens")
+        story.restore(restored, tmp_path / "backup")
         cursor = json.loads(tables[0].state.read_text())["cursor"]
         wait_until(lambda: restored.get("/v1/changes", {"after": cursor}).status == 410, "the cursor to be refused")
         refused = tables[0].export(restored)

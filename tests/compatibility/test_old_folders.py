@@ -71,14 +71,14 @@ def test_a_data_folder_opens_with_the_same_answers(expected, tmp_path):
 
 def test_a_backup_restores_with_the_same_answers(expected, tmp_path, start_cluster):
     cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
-    story.run(cluster, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(cluster, tmp_path / "backup")
     check(cluster, expected, "backup")
 
 
 @pytest.mark.parametrize("expected", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"], indirect=True)
 def test_the_feed_sends_a_loss_for_advertisers_that_only_old_blocks_name(expected, tmp_path, start_cluster):
     cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
-    story.run(cluster, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(cluster, tmp_path / "backup")
     story.reach(cluster, 3, "staged")
     assert cluster.post("/v1/epochs/3/cancel").status == 200
     held = {(row["advertiser"], row["start"]) for row in follow(cluster, tmp_path / "state")[0]}

@@ -73,6 +73,7 @@ def test_counts_outlast_their_events_until_their_own_retention_is_cut(logs, star
     cluster.stop()
     cluster = start_cluster(*FLAGS, "--retention", "10d", "--restoring")
     run(cluster, "restore", backup, "--keep-tokens")
+    run(cluster, "cluster", "confirm")
     holds(cluster)
 
     rates = {"currency": "USD", "prices": {"impression": {"of_sum": "2"}}, "from": format_minute(oldest)}

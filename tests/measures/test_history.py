@@ -328,7 +328,7 @@ class Story(World):
                     basis,
                 )
                 recounts[basis.period] = add_recount(self.store, job, recounts.get(basis.period, NOTHING_COUNTED))
-        verdict = json.loads(b"".join(write_verdict(self.store, books, 0, invoice["id"], recounts)))
+        verdict = json.loads(b"".join(write_verdict(self.store, books, invoice["id"], recounts)))
         assert (verdict["ok"], verdict["differences"], verdict["expired"]) == (True, [], [])
         for period in periods_of(invoice):
             span, sums = (parse_minute(period["from"]), parse_minute(period["to"])), Sums()

@@ -65,7 +65,7 @@ def test_a_backup_goes_on_without_the_node_that_had_a_draft(staged, start_cluste
     story.run(cluster, "backup", tmp_path / "backup", "--timeout", "1m")
     cluster.kill(*filter(cluster.running, range(3)))
     new = start_cluster("--lateness", "1s", "--ahead", "1s", "--partitions", "1", "--restoring")
-    story.run(new, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(new, tmp_path / "backup")
     assert wait_until(lambda: new.get("/v1/epochs/2/preview").json().get("total"), "a preview")["impressions"] == -1
 
 

@@ -39,7 +39,7 @@ def test_resends_count_once_after_a_restore_and_a_lost_index(start_cluster, tmp_
     save(original, events[:2])
     story.run(original, "backup", tmp_path / "backup")
     original.stop()
-    story.run(cluster := start_cluster(*QUICK, "--restoring"), "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(cluster := start_cluster(*QUICK, "--restoring"), tmp_path / "backup")
     save(cluster, events[:4])
     assert counted(cluster, minute) == 4
     cluster.stop()

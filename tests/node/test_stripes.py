@@ -60,7 +60,7 @@ def test_every_event_counts_once_while_a_partition_is_spread_and_gathered(start_
 
     spread(cluster, 1)
     restored = start_cluster(*FLAGS, "--restoring")
-    story.run(restored, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(restored, tmp_path / "backup")
     for each in cluster, restored:
         save(each, story.history(old) + live(now, 500))
         assert (totals(each, *history), totals(each, *present)) == ((240, 48), (500, 100))

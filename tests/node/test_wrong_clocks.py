@@ -135,7 +135,7 @@ def test_a_jump_of_two_clocks_is_waited_out_and_spoils_no_backup(start_cluster, 
     jump_and_return(cluster, fit(cluster, tmp_path)[:2], YEAR)
     story.run(cluster, "backup", tmp_path / "backup")
     restored = start_cluster(*FLAGS)
-    story.run(restored, "restore", tmp_path / "backup", "--keep-tokens")
+    story.restore(restored, tmp_path / "backup")
     assert_recovers(restored, start, 2)
 
 

@@ -4,10 +4,11 @@ import asyncio
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel.backup.destination import Destination
 from kestrel.backup.succession import missing_orders
-from kestrel.backup.wire import BINARY, Begin, Begun, Finish, file_parameter
+from kestrel.backup.wire import BINARY, Begin, Begun, Finish, Finished, file_parameter
 from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, for_each
 from kestrel.client import AsyncClient
 from kestrel.client.transport import ANSWER_S, Request
@@ -89,8 +90,9 @@ class Restoration:
         parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))
         for number, orders in enumerate(parts, 1):
             finish = Finish(self.id, orders, shared.definition, more=number < len(parts), add_types=types)
-            await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
-        return begun
+            answer = await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
+        finished = msgspec.convert(answer, Finished)
+        return replace(begun, notes=finished.notes, unconfirmed=finished.unconfirmed)
 
     async def _upload(self, client: AsyncClient, ref: FileRef) -> None:
         parameter, offset, restarts = file_parameter(ref), 0, 0

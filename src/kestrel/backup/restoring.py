@@ -10,11 +10,13 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.backup import revoking
 from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
-from kestrel.backup.wire import Begin, Begun, Finish, flags_of, parse_file, parse_number
+from kestrel.backup.later import apply_later_orders
+from kestrel.backup.wire import Begin, Begun, Finish, Finished, flags_of, parse_file, parse_number
 from kestrel.cluster import changes
 from kestrel.cluster.records import CLUSTER, SHARED
 from kestrel.cluster.restore import Restore
@@ -24,7 +26,7 @@ from kestrel.counting.types import all_types
 from kestrel.epochs import orders
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, decode_json, json_response
-from kestrel.http.tokens import ENDED, Kind, Token
+from kestrel.http.tokens import ENDED, Kind, Probation, Token
 from kestrel.limits import MIB
 from kestrel.meta import codec
 from kestrel.meta.batches import batches
@@ -54,6 +56,7 @@ def install(node: Host) -> None:
 async def _begin(node: Host, request: Request) -> Response:
     begin = request.json(Begin)
     await revoking.check_request(begin)
+    levels.require(node.view.level, "a restore", 7)
     if begin.settings != node.view.settings:
         raise Conflict(
             "the backup was counted under other settings than this cluster's; "
@@ -70,7 +73,8 @@ async def _begin(node: Host, request: Request) -> Response:
         if current.stage == "done":
             change, _ = await changes.read(node.view)
             ended = ENDED + begin.cluster in node.view.revoked
-            return json_response(Begun(True, node.view.cluster.id, ended, types=all_types(change)))
+            done = Begun(True, node.view.cluster.id, ended, types=all_types(change), notes=current.notes)
+            return json_response(replace(done, unconfirmed=current.probation is not None))
     is_open = current is None or not current.closed
     # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
     if is_open and not await _is_new(node):
@@ -84,12 +88,13 @@ async def _begin(node: Host, request: Request) -> Response:
         await node.restore_lock.write(Restore(begin.backup, "refused"), revision)
         raise Conflict(_NOT_NEW)
     await revoking.carry_out(node.view, begin, later, revoked, caller)
-    if current.stage != "loading":
-        loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
+    loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
+    if (loading := replace(loading, namespace=later.namespace)) != current:
         await node.restore_lock.write(loading, revision)
     ended = begin.end_tokens or ENDED + begin.cluster in node.view.revoked
     retired = sorted(node.keyring.secrets.keys() & later.retired)
-    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired, later.types))
+    begun = Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired, (), later.recorded)
+    return json_response(begun)
 
 
 async def _may_follow_update(node: Host, current: Restore, begin: Begin) -> bool:
@@ -139,10 +144,14 @@ async def _finish(node: Host, request: Request) -> Response:
             await _take_definition(node.view, finish.definition)
         await _add_orders(node.view, decoded)
         if finish.more:
-            return json_response({"done": False})
+            return json_response(Finished(False))
+        notes = await apply_later_orders(node, current)
         await restore_settings(node.view, node.network, node.leaders, finish.add_types)
-        await node.restore_lock.write(replace(current, stage="done"), revision)
-    return json_response({"done": True})
+        caller, has_ended = request.token or Token("", Kind.ADMIN), ENDED + current.source in node.view.revoked
+        probation = Probation(node.view.cluster.id, (caller.id,), has_ended)
+        current = replace(current, stage="done", notes=notes, probation=probation)
+        await node.restore_lock.write(current, revision)
+    return json_response(Finished(True, current.notes, current.probation is not None))
 
 
 async def _add_orders(view: ClusterView, new: Sequence[orders.Order]) -> None:

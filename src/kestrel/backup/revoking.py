@@ -14,16 +14,18 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from kestrel.backup.host import Host
+from kestrel.backup.journal import RETIRED
+from kestrel.backup.recovering import read_documents
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
-from kestrel.cluster import changes, identity, lineage, revocations, rotation
+from kestrel.cluster import identity, lineage, revocations, rotation
 from kestrel.cluster.issued import Issued, issued
 from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.view import ClusterView
-from kestrel.counting.types import all_types
 from kestrel.errors import Conflict, Damaged, Invalid, KestrelError, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.tokens import ALL_UNSPARED, ENDED, SPARED, Kind, Token, Unauthorized, is_mark_of_restore, spared_in
 from kestrel.meta import codec
+from kestrel.meta.store import Item
 
 log = logging.getLogger(__name__)
 
@@ -33,14 +35,16 @@ _TOKEN_OR_ORIGIN = re.compile("([0-9a-f]{16}){1,2}")
 
 @dataclass
 class Later:
-    """What this etcd holds of the backed-up cluster, and of the clusters that were restored from it."""
+    """What this etcd and the journal hold of the backed-up cluster, and etcd of those that were restored from it."""
 
     revoked: list[str] = field(default_factory=list)
     lineage: dict[str, str] = field(default_factory=dict)
     retired: tuple[str, ...] = ()
     """The fingerprints of the secrets that the backed-up cluster has retired."""
-    types: tuple[str, ...] = ()
-    """Its types of event."""
+    namespace: str = ""
+    """Where it kept its metadata."""
+    recorded: bool = False
+    """Its journal has revocations."""
     read: list[str] = field(default_factory=list)
     unread: list[str] = field(default_factory=list)
     """The ids of the clusters whose revocations are missing, or are known to be incomplete."""
@@ -110,7 +114,8 @@ def _issuer_of(child: Issued) -> Token:
 
 async def read_later(node: Host, begin: Begin) -> Later:
     later, own = Later(), node.view.cluster.id
-    clusters = {begin.cluster: begin.namespace or await _find_namespace(node, begin.cluster)}
+    later.namespace = begin.namespace or await _find_namespace(node, begin.cluster)
+    clusters = {begin.cluster: later.namespace}
     while clusters:
         cluster, namespace = clusters.popitem()
         if cluster in (own, *later.read, *later.unread):
@@ -128,16 +133,20 @@ async def read_later(node: Host, begin: Begin) -> Later:
                     later.retired, is_whole = found.retired, is_whole and ids.issuperset(begin.revoked)
                     # Another restore of its backups will then find this cluster's revocations too.
                     await store.commit({}, {RESTORED_TO + own: codec.wrap(node.config.namespace.encode())})
-                    if settings := await store.get(SHARED + changes.KEY):
-                        document = codec.unwrap(settings.value, settings.key)
-                        later.types = all_types(changes.newest({changes.KEY: document}))
         except (Damaged, Unavailable) as error:
-            if _is_outage(error):
+            if is_outage(error):
                 raise
             log.warning("can't use the namespace %s: %s", namespace, error)
         finally:
             await store.close()
         (later.read if is_whole else later.unread).append(cluster)
+    for key, content in await read_documents(node, begin.cluster, REVOKED.removeprefix(SHARED), RETIRED):
+        later.recorded = True
+        if key == RETIRED:
+            later.retired = (*{*later.retired, *content.decode().split()},)
+        else:
+            ids = {*revocations.ids_in(Item(SHARED + key, codec.wrap(content), 0))}
+            later.revoked += (each for each in ids if not is_mark_of_restore(each))
     return later
 
 
@@ -147,7 +156,7 @@ async def _find_namespace(node: Host, cluster: str) -> str:
     try:
         names = await node.view.meta.namespaces()
     except Unavailable as error:
-        if _is_outage(error):
+        if is_outage(error):
             raise
         names = ()
     for name in (each for each in names if each and re.fullmatch(NAMESPACE, each)):
@@ -161,7 +170,7 @@ async def _find_namespace(node: Host, cluster: str) -> str:
     return newest[1]
 
 
-def _is_outage(error: KestrelError) -> bool:
+def is_outage(error: KestrelError) -> bool:
     """The command tries again after an outage. That wouldn't help an etcd role that is confined to this namespace."""
     return isinstance(error, Unavailable) and "permission denied" not in str(error)
 

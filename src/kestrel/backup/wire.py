@@ -82,7 +82,19 @@ class Begun(Struct, frozen=True):
     retired_secrets: list[str] = []
     """The fingerprints of the secrets that this cluster accepts, and that the old one retired after the backup."""
     types: tuple[str, ...] | None = None
-    """The types of event in the old namespace, or this cluster's if it is `done`. None before 0.6.0."""
+    """This cluster's types of event, if it is `done`. None before 0.6.0."""
+    revocations_recorded: bool = False
+    """The old cluster's journal has some, and they were applied."""
+    notes: tuple[str, ...] = ()
+    unconfirmed: bool = False
+    """These two come from `Finished`."""
+
+
+class Finished(Struct, frozen=True):
+    done: bool
+    notes: tuple[str, ...] = ()
+    """For the operator: what was found of the later orders."""
+    unconfirmed: bool = False
 
 
 class Finish(Struct, frozen=True):

@@ -4,7 +4,7 @@ import hashlib
 from collections.abc import Mapping, Set
 from typing import Annotated, Literal, TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from kestrel import levels
 from kestrel.billing.money import Rates, TypePrice
@@ -33,6 +33,7 @@ Cause = Literal["amendment", "epoch", "rates"]
 
 INVOICE = "inv-"
 FINAL = "final-"
+EPOCH = "epoch-"
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):
@@ -97,9 +98,12 @@ class Heading(Struct, frozen=True, array_like=True):
         return self.start == self.end
 
 
-class Invoice(Heading, frozen=True, array_like=True):
+class Positioned(Heading, frozen=True, array_like=True):
     position: int
     """Every charge counts the log up to here."""
+
+
+class Invoice(Positioned, frozen=True, array_like=True):
     rates: Rates
     """Those of the period's last minute, without their campaigns if it has a `table`."""
     charge: Charge
@@ -219,15 +223,32 @@ def _final_count(value: bytes) -> Count:
     return Count(start, end, epochs, {start: campaigns}, None)
 
 
-def invoice_id(partition: int, advertiser: str, start: int, end: int) -> str:
-    """It is also the invoice's key in the books. It names the partition, so that it can be found without a search."""
+def period_id(partition: int, advertiser: str, start: int, end: int) -> str:
+    """How the id of the period's invoice begins. Below level 7 it is the whole id.
+
+    It names the partition, so that the invoice can be found without a search.
+    """
     digest = hashlib.blake2b(f"{start} {end} {advertiser}".encode(), digest_size=10).hexdigest()
     return f"{INVOICE}{partition}-{digest}"
 
 
-def adjusting_id(partition: int, advertiser: str, number: int) -> str:
-    """For an invoice that only adjusts. No period that can be invoiced is empty, so no other invoice has this id."""
-    return invoice_id(partition, advertiser, number, number)
+def invoice_id(partition: int, advertiser: str, invoice: Invoice, level: int) -> str:
+    """It is also the invoice's key in the books.
+
+    It ends in a digest of what the invoice bills. So a log that has lost an invoice, in whichever way, can't give
+    that id to another total.
+    """
+    # No period that can be invoiced is empty, so an invoice that only adjusts shares its beginning with no other.
+    period = (invoice.number, invoice.number) if invoice.only_adjusts else invoice.period
+    if level < 7:
+        return period_id(partition, advertiser, *period)
+    charges = [(charge.period, charge.lines) for charge in (invoice.charge, *invoice.adjustments)]
+    billed = msgpack.encode((invoice.currency, invoice.total, charges), order="sorted")
+    return period_id(partition, advertiser, *period) + hashlib.blake2b(billed, digest_size=8).hexdigest()
+
+
+def ids_by_period(issued: Mapping[str, Heading]) -> dict[Period, str]:
+    return {each.period: name for name, each in issued.items() if not each.only_adjusts}
 
 
 def partition_in(invoice: str) -> int | None:
@@ -241,7 +262,7 @@ def no_such_invoice(invoice: str) -> NotFound:
 
 
 def epoch_key(number: int) -> str:
-    return f"epoch-{number}"
+    return f"{EPOCH}{number}"
 
 
 def final_key(start: int) -> str:

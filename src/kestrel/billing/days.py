@@ -76,14 +76,19 @@ def check_carried(store: FileStore, timeline: Timeline, books: View, tariff: Tar
             f"the counts before {format_minute(first)} have expired, and were not kept for an invoice; "
             "start at that time or later"
         )
-    until = min(period[1], filed_until(timeline))
-    for edge in period if period[0] < until else ():
+    until = carried_until(timeline, period)
+    for edge in period if until else ():
         for day in _billable_days(store, books, tariff, edge - REACH, edge):
             if edge < day.end:
                 raise Conflict(
                     f"the period splits {format_minute(day.start)} to {format_minute(day.end)}, which has expired and "
                     "is kept only as one day's counts; bill all of that day, or none of it"
                 )
+    return until
+
+
+def carried_until(timeline: Timeline, period: Period) -> int:
+    until = min(period[1], filed_until(timeline))
     return until if period[0] < until else 0
 
 
@@ -93,10 +98,10 @@ def count_billed(
     blocks: Sequence[FileRef],
     books: View,
     tariff: Tariff,
-    carried_until: Mapping[Period, int],
+    carried: Mapping[Period, int],
 ) -> dict[Period, Count]:
     """Counts each period from carried days up to its minute, and from blocks after that."""
-    rests = {period: (max(period[0], until), period[1]) for period, until in carried_until.items()}
+    rests = {period: (max(period[0], until), period[1]) for period, until in carried.items()}
     in_blocks = [(start, end) for start, end in rests.values() if start < end]
     counted, counts = count_periods(store, timeline, blocks, books.advertiser, in_blocks, tariff), {}
     for period, rest in rests.items():

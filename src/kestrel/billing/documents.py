@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import asdict
 
 from kestrel import limits
-from kestrel.billing.books import Charge, Heading, Invoice, Line, View, invoice_id, no_such_invoice, partition_in
+from kestrel.billing.books import Charge, Heading, Invoice, Line, View, no_such_invoice, partition_in, period_id
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, with_table
 from kestrel.errors import Invalid, NotFound
@@ -81,7 +81,7 @@ def invoice(
 ) -> Pieces:
     adjustments: list[Json] = []
     for charge in invoice.adjustments:
-        corrects = charge.corrects or invoice_id(partition_in(name) or 0, books.advertiser, *charge.period)
+        corrects = charge.corrects or period_id(partition_in(name) or 0, books.advertiser, *charge.period)
         adjustments += _adjustments(corrects, charge)
     answer = {
         **_heading(name, invoice),

@@ -9,12 +9,23 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.billing import charges, days, documents, ledger
-from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
+from kestrel.billing.books import (
+    FINAL,
+    SHARED,
+    Heading,
+    Invoice,
+    Period,
+    View,
+    epoch_key,
+    final_counts_in,
+    ids_by_period,
+    period_id,
+)
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.late import EpochChanges, duplicates_versions, late_events
 from kestrel.billing.money import RATES_KEY, NewRates, Rates, check_types
-from kestrel.billing.stored import encode
+from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
 from kestrel.billing.volumes import write_volume
 from kestrel.counting.epoch import Epoch
@@ -166,7 +177,7 @@ def _rates_record(
     store: FileStore, job: Pricing, tariff: Tariff | None, entries: Mapping[str, bytes], start: int | None
 ) -> Book | None:
     """First rates record the floor, so they are void if it has moved."""
-    return _record(store, job.partition, job.books, entries, start if tariff else job.floor) if entries else None
+    return record_of(store, job.partition, job.books, entries, start if tariff else job.floor) if entries else None
 
 
 def show_issued(
@@ -178,8 +189,9 @@ def show_issued(
     if isinstance(period, str):
         tariff = read_tariff(store, books)
         period = ledger.period_of_month(period, tariff.tz, books.invoices(store, Heading).values(), tariff.zones)
-    name = invoice_id(partition, books.advertiser, *period)
-    return documents.stored_invoice(store, books, name, shows_author) if books.holding(store, {name}) else None
+    for name, value in books.entries(store, period_id(partition, books.advertiser, *period)).items():
+        return documents.invoice(store, books, name, decode(value, Invoice), shows_author)
+    return None
 
 
 def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
@@ -196,7 +208,7 @@ def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: b
     epochs = sorted({number for charge in verifiable for _, _, number in charge.epochs})
     pinned = job.shared.holding(store, {*map(epoch_key, epochs)})
     settled = job.timeline.settled if invoice.start < job.timeline.counts_floor else None
-    record = _record(store, job.partition, job.books, {name: encode(invoice)}, invoice.start, settled)
+    record = record_of(store, job.partition, job.books, {name: encode(invoice)}, invoice.start, settled)
     return Booking(record, answer, unpinned=[each for each in epochs if epoch_key(each) not in pinned])
 
 
@@ -212,7 +224,7 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
         month, period = job.period, ledger.period_of_month(job.period, tariff.tz, issued.values(), tariff.zones)
     else:
         month, period = None, job.period
-    if (name := invoice_id(job.partition, books.advertiser, *period)) in issued:
+    if name := ids_by_period(issued).get(period):
         return {name: issued[name]}, True
     ledger.check_billable(timeline, period, tariff, issued)
     carried_until = days.check_carried(store, timeline, books, tariff, period)
@@ -243,7 +255,7 @@ def _check_judged(unjudged: list[Unjudged], drafts: Iterable[Invoice]) -> None:
                 )
 
 
-def _record(
+def record_of(
     store: FileStore,
     partition: int,
     books: View,

@@ -27,6 +27,7 @@ from kestrel.billing.money import RATES_KEY
 from kestrel.billing.relay import Document, Outbox
 from kestrel.billing.spend import leader as spend
 from kestrel.billing.stored import encode
+from kestrel.cluster import holds
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.types import all_types
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
@@ -195,6 +196,8 @@ class Clerk:
             look = drafting.show_issued, request.partition, request.period, request.shows_author
             if issued := await self._read(partition, request.advertiser, *look):
                 return Booking(None, issued)
+            if not request.dry_run:
+                await holds.require_none(self._node.view, request.partition)
             if partition.timeline.frozen() and partition.timeline.archived < partition.timeline.switched:
                 await partition.archive_all_written()  # Only a step shows which late events a loss has given up.
             await await_deferred(partition)
@@ -236,17 +239,19 @@ class Clerk:
     async def verify(self, request: Verify) -> Document:
         partition = await source.confirmed(self._node, request.partition)
         advertiser, recounts = await self._owner_of(partition, request.invoice), dict[Period, bytes]()
+        await self._require_records(partition, advertiser, request.invoice)
         bases = await self._read(partition, advertiser, verifying.read_bases, request.invoice)
         archives = await survey(partition.timeline, 0, END_OF_TIME)
         for run in verifying.neighbours(bases, archives, partition.timeline.archived):
             recounts |= await self._recount_unexpired(partition, advertiser, run)
-        job = verifying.write_verdict, request.partition, request.invoice, recounts
+        job = verifying.write_verdict, request.invoice, recounts
         return await self._answer(partition, advertiser, *job)
 
     async def read_evidence(self, request: ReadEvidence) -> Document:
         partition, name = await source.confirmed(self._node, request.partition), request.period_invoice
         advertiser = await self._owner_of(partition, request.invoice)
         heading = await self._read(partition, advertiser, evidence.read_heading, name)
+        await self._require_records(partition, advertiser, request.invoice)
         if heading.only_adjusts:
             raise Invalid(f"invoice {name} only adjusts others; name one of those as the period")
         if not heading.start <= (cursor := request.cursor or evidence.Cursor(heading.start)).start < heading.end:
@@ -275,12 +280,14 @@ class Clerk:
         raise contended(advertiser)
 
     async def _book(self, partition: Partition, booking: Booking) -> bool:
-        if (record := booking.record) is None:
-            return True
-        if record.files:
-            files = await self._node.files.spread_or_delete(record.files, partition.replica.route.nodes)
-            record = replace(record, files=tuple(files))
-        return await partition.propose(record)
+        return booking.record is None or await book(self._node, partition, booking.record)
+
+    async def _require_records(self, partition: Partition, advertiser: str, invoice: str) -> None:
+        """Events that were sent again have other positions, so a recount up to the invoice's would miss them."""
+        timeline = partition.timeline
+        position = await self._read(partition, advertiser, verifying.read_position, invoice) if timeline.lost else 0
+        if timeline.has_lost(position):
+            raise Expired(f"the log that invoice {invoice} counted was lost afterwards, so it can only be shown")
 
     async def _read(self, partition: Partition, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
         """Runs `job(file store, books, *arguments)` in a worker."""
@@ -345,6 +352,13 @@ class Clerk:
         if (owner := await self._read(partition, SHARED, read_owner, invoice)) is None:
             raise no_such_invoice(invoice)
         return owner
+
+
+async def book(node: Host, partition: Partition, record: Book) -> bool:
+    if record.files:
+        files = await node.files.spread_or_delete(record.files, partition.replica.route.nodes)
+        record = replace(record, files=tuple(files))
+    return await partition.propose(record)
 
 
 def lane_of(partition: Partition, advertiser: str, more_bytes: int = 0) -> Lane:

@@ -19,7 +19,7 @@ from kestrel.billing.books import (
     Invoice,
     Line,
     Period,
-    adjusting_id,
+    ids_by_period,
     invoice_id,
 )
 from kestrel.billing.stored import encode
@@ -108,6 +108,8 @@ def check_billable(timeline: Timeline, period: Period, tariff: Tariff, issued: M
             f"the period is not wholly exact: counts are exact until {format_minute(timeline.exact_until)}; "
             "wait, or end the period there"
         )
+    if (last := max((other.end for other in issued.values()), default=0)) > timeline.exact_until:
+        raise Conflict(f"a restored invoice ends at {format_minute(last)}; wait until the counts are exact until then")
     currency = tariff.at(start).rates.currency
     if (change := tariff.other_currency(start, end, currency)) is not None:
         raise Conflict(
@@ -133,8 +135,9 @@ def draft(
     currency, due = tariff.at(start).rates.currency, defaultdict(list)
     # Once for each period, or a trickle of late events could put off the period's own invoice for ever.
     done = {each.period for invoice in _awaiting_a_period(issued).values() for each in invoice.adjustments}
+    ids = ids_by_period(issued)
     for period, account in sorted(charges.accounts(issued.values()).items()):
-        name = invoice_id(subject.partition, subject.advertiser, *period)
+        name = ids[period]
         if issued[name].currency != currency and period in done:
             continue
         if (adjustment := charges.adjust(counts[period], tariff, account, name, since)).lines:
@@ -163,7 +166,7 @@ def draft(
         if not (last := tariff.at(newest.end - 1)).has_prices:  # Earlier rates since then may have another currency.
             last = tariff.as_of(issued[newest.corrects].revision).at(newest.end - 1)
         invoice = compose(Charge(start, start, (), ()), batch, None, last)
-        drafts[adjusting_id(subject.partition, subject.advertiser, invoice.number)] = invoice
+        drafts[invoice_id(subject.partition, subject.advertiser, invoice, timeline.level)] = invoice
     others = [(name, each.currency, each.total) for name, each in (_awaiting_a_period(issued) | drafts).items()]
     count = counts[subject.period]
     charge = Charge(
@@ -173,7 +176,7 @@ def draft(
         raise Invalid(f"the invoice's lines would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
     invoice = compose(charge, own, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
     invoice = replace(invoice, carried_until=subject.carried_until, recountable=start >= timeline.floor)
-    return drafts | {invoice_id(subject.partition, subject.advertiser, start, end): invoice}
+    return drafts | {invoice_id(subject.partition, subject.advertiser, invoice, timeline.level): invoice}
 
 
 def _batches(adjustments: Iterable[Charge]) -> list[tuple[Charge, ...]]:

@@ -19,6 +19,7 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.times import format_minute
 
+TABLE = "table-"
 TABLE_BYTES = 4 * limits.KIB
 """Campaigns' prices of this size get an entry of their own, which is read only when they are needed."""
 Field = tuple[str | None, str]
@@ -141,7 +142,7 @@ def split_table(rates: Rates) -> tuple[Rates, str, bytes]:
 
 
 def _key_of(table: bytes) -> str:
-    return f"table-{hashlib.blake2b(table, digest_size=16).hexdigest()}"
+    return f"{TABLE}{hashlib.blake2b(table, digest_size=16).hexdigest()}"
 
 
 def with_table(rates: Rates, table: str, read: Callable[[str], bytes]) -> Rates:

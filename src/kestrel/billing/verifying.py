@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from kestrel.audit.sampling import checked_recount
 from kestrel.billing import charges, documents, ledger
-from kestrel.billing.books import Billable, Epochs, Invoice, Period, View, invoice_id
+from kestrel.billing.books import Billable, Epochs, Invoice, Period, Positioned, View, ids_by_period
 from kestrel.billing.evidence import read_pinned
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import read_tariff
@@ -47,6 +47,10 @@ class Recount(Struct, frozen=True):
     exempt: Mapping[int, tuple[Exemption, ...]]
     shared: View
     basis: Basis
+
+
+def read_position(store: FileStore, books: View, name: str) -> int:
+    return decode(books.need(store, name), Positioned).position
 
 
 def read_bases(store: FileStore, books: View, name: str) -> list[Basis]:
@@ -121,14 +125,13 @@ def split_recount(store: FileStore, total: bytes, periods: Sequence[Period]) -> 
     return {(start, end): encode({at: part for at, part in parts if start <= at < end}) for start, end in periods}
 
 
-def write_verdict(
-    store: FileStore, books: View, partition: int, name: str, recounts: Mapping[Period, bytes]
-) -> documents.Pieces:
+def write_verdict(store: FileStore, books: View, name: str, recounts: Mapping[Period, bytes]) -> documents.Pieces:
     """`recounts` lacks the periods whose raw records have expired."""
     issued, tariff = books.invoices(store, Invoice), read_tariff(store, books)
     invoice, differences, expired = issued[name], list[documents.Json](), []
+    ids = ids_by_period(issued)
     for charge in charges.charges_of(invoice):
-        own = invoice_id(partition, books.advertiser, *charge.period)
+        own = ids[charge.period]
         if charge.period not in recounts:
             expired.append(own)
             continue

@@ -4,6 +4,7 @@ examples:
   kestrel cluster drain n3 --wait --dir data
   kestrel cluster remove --machine db7
   kestrel cluster wait
+  kestrel cluster confirm
   kestrel cluster spread acme --over 6
   kestrel cluster targets -o /etc/prometheus/kestrel-targets.json
   kestrel cluster retire-secret --yes
@@ -69,6 +70,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     trust.add_argument("--timeout", default="1m", metavar="TIME", help="give up waiting for a leader (default 1m)")
     accept = actions.add_parser("accept-loss", help="give up files of which no copy is left; this can't be undone")
     accept.add_argument("files", nargs="+", metavar="FILE", help="as `kestrel status` names it")
+    confirm = actions.add_parser("confirm", help="after a restore or a loss: all is back, so invoices may be issued")
+    confirm.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting for replays (default 24h)")
     configure.add_arguments(actions.add_parser("set", help="change retention or lateness; a cut can't be undone"))
     for action in actions.choices.values():
         options.add_cluster(action, json=False)
@@ -89,6 +92,7 @@ def run(args: argparse.Namespace) -> int:
         "targets": _targets,
         "trust-disks": _trust_disks,
         "accept-loss": _accept_loss,
+        "confirm": _confirm,
         "retire-secret": _retire_secret,
         "finish-upgrade": _finish_upgrade,
         "spread": _spread,
@@ -245,6 +249,20 @@ def _accept_loss(client: Client, args: argparse.Namespace) -> None:
         answer = client.call("POST", "/v1/lost-files/accept", {"file": name}, silence=_ACCEPT_S)
         outcome = "keep their counts" if answer["counts_kept"] else "are counted from the records that are left"
         say(f"Gave up {name}. In its partition, the minutes from {answer['from']} to {answer['to']} {outcome}.")
+
+
+def _confirm(client: Client, args: argparse.Namespace) -> None:
+    def obstacle() -> str:
+        answer = client.call("POST", "/v1/confirm")
+        if answer["restore"]:
+            say("The restore is confirmed. Invoices, retention and the old tokens work again.")
+        for hold in answer["released"]:
+            say(f"Released the invoices of partition {hold['partition']}, which were held: {hold['cause']}.")
+        if not (answer["restore"] or answer["released"]):
+            say("Nothing waits for confirmation.")
+        return ""
+
+    _poll(obstacle, parse_duration(args.timeout, "--timeout"))
 
 
 def _retire_secret(client: Client, args: argparse.Namespace) -> None:

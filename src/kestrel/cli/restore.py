@@ -1,11 +1,13 @@
 """Restore a backup onto a new cluster, of any size. Run it again to go on after an interruption.
 
 Until it ends, the cluster takes no events and gives no counts. --check names the settings that the cluster needs.
+Afterwards it issues no invoice, and takes few old tokens, until you run `kestrel cluster confirm`.
 
 example:
   kestrel restore /mnt/backups/kestrel --check
   kestrel up --dir new --nodes 5 --partitions 6 --restoring
   kestrel restore /mnt/backups/kestrel --dir new --keep-tokens
+  kestrel cluster confirm --dir new
 """
 
 import argparse
@@ -19,6 +21,7 @@ from msgspec.structs import asdict
 from kestrel.backup.put_back import Restoration
 from kestrel.backup.wire import Begun, counting_of, flags_of
 from kestrel.cli import admin_token, backup_progress
+from kestrel.cli.options import command
 from kestrel.cli.output import note, print_json, say
 from kestrel.errors import Damaged, NotFound
 
@@ -26,7 +29,7 @@ MOST_UPDATES = 100
 _CHOOSE = """\
 kestrel restore: say what becomes of the old cluster's tokens. Nothing has been changed.
   --keep-tokens  They go on working if this cluster has the old secret, so ad servers need no change.
-                 A token that was revoked after the backup works again, unless etcd still holds that revocation.
+                 A token that was revoked after the backup works again, unless etcd or the bucket has that revocation.
   --end-tokens   They all end, the ad servers' too, and you issue new ones. This can't be undone.
                  Choose it if a token may have leaked."""
 
@@ -53,11 +56,11 @@ def run(args: argparse.Namespace) -> int:
     manifest = restoration.manifest
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
     if begun:
-        facts["tokens"] = {key: value for key, value in asdict(begun).items() if key not in ("done", "types")}
+        others = "done", "types", "notes", "unconfirmed"
+        facts["tokens"] = {key: value for key, value in asdict(begun).items() if key not in others}
+        facts |= {"notes": begun.notes, "unconfirmed": begun.unconfirmed}
         for line in _about_tokens(begun, manifest.cluster):
             note(line)
-        if not (begun.done or args.add_type or manifest.cluster in begun.revocations_read):
-            note("If a type was added after the backup, its events are rejected until `kestrel cluster set`.")
     if args.json:
         print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
         return 0
@@ -71,9 +74,12 @@ def run(args: argparse.Namespace) -> int:
         say("[counting]")
         for key, value in counting_of(manifest.settings).items():
             say(f"{key} = {json.dumps(value)}")
-    else:
+    elif begun and begun.unconfirmed:
         say("Events sent after that time may be missing. Sending them again is safe.")
-        say("So are later rules, rates, invoices, settings, tokens and revocations: see docs/runbook.md to redo them.")
+        for line in begun.notes:
+            say(line)
+        say("Until the restore is confirmed, no invoice is issued, and old tokens work only for ingest and pacing.")
+        say(f"Once the senders have caught up, and all orders are back, run `{command(args, 'cluster', 'confirm')}`.")
     return 0
 
 
@@ -87,7 +93,11 @@ def _about_tokens(begun: Begun, source: str) -> Iterator[str]:
     else:
         if source in begun.revocations_read:
             yield "Tokens were kept. The later revocations were read from the old cluster's metadata, and applied."
+        elif begun.revocations_recorded:
+            yield "Tokens were kept. Later revocations were read from the bucket. Check that the latest ones are there."
         for cluster in begun.revocations_unread:
+            if cluster == source and begun.revocations_recorded:
+                continue
             whose = "the old cluster" if cluster == source else f"cluster {cluster}, an earlier restore,"
             yield f"Tokens were kept, but the later revocations of {whose} could not be read. Repeat any that it had."
     for secret in begun.retired_secrets:

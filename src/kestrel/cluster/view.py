@@ -83,6 +83,11 @@ class ClusterView:
     def upgraded(self) -> int:
         return self.cluster.upgraded
 
+    @property
+    def items(self) -> Mapping[str, Item]:
+        """The shared keys as the store has them. A deleted one has an empty value."""
+        return self._items
+
     async def start(self, config: NodeConfig) -> None:
         """Joins the cluster, creating it if need be. Waits for as long as the store is down."""
         pause_s = 0.1

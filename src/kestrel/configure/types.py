@@ -8,7 +8,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from kestrel.cluster import changes
+from kestrel.cluster import changes, restore
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import MEMBERS, Member
 from kestrel.cluster.view import ClusterView
@@ -42,17 +42,18 @@ class Host(Protocol):
 def install(node: Host, types: ClusterTypes) -> None:
     node.network.handle(AwaitTypes, partial(_await_types, node, types), stoppable=True)
     if node.api is not None:
-        node.api.route("GET", "/v1/types", partial(_get, types), Access.ANY_TOKEN)
+        node.api.route("GET", "/v1/types", partial(_get, node, types), Access.ANY_TOKEN)
 
 
-async def _get(types: ClusterTypes, request: Request) -> Response:
+async def _get(node: Host, types: ClusterTypes, request: Request) -> Response:
     """An import rejects rows by this list, so it is whole or not given."""
     if (added := await types.find()) is None:
         raise Unavailable(
             "this gateway reaches neither the metadata store nor enough other nodes, so it can't tell which types "
             "have been added; see `kestrel status`, or use another gateway"
         )
-    return json_response({"types": [*BUILT_IN_TYPES, *added]})
+    caveat = {"unconfirmed": True} if restore.is_unconfirmed(node.view) else {}
+    return json_response({"types": [*BUILT_IN_TYPES, *added], **caveat})
 
 
 def with_added(known: Sequence[str], names: Sequence[str]) -> tuple[str, ...]:

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from msgspec.structs import replace
 
 from kestrel import limits
+from kestrel.cluster import holds, restore
 from kestrel.cluster.config import Role
 from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
 from kestrel.cluster.view import ClusterView
@@ -88,6 +89,11 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
         )
     elif view.meta.quorum.failures:
         yield about_quorum(view.meta.quorum)
+    if restore.probation(view):
+        what = f"{restore.UNCONFIRMED}. It issues no invoice, expires nothing, and refuses most old tokens"
+        yield Problem("warning", "cluster", what, f"{holds.RELEASE}.")
+    for hold in holds.known(view):
+        yield Problem("warning", name_of(hold.partition), f"its invoices are held: {hold.cause}", f"{holds.RELEASE}.")
     if roster.indirect:
         what = f"hears from {_some(sorted(roster.indirect))} only through other nodes"
         yield Problem("warning", f"node {view.me.name}", what, "Mend the network between them.")

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from kestrel import levels
 from kestrel.cluster.config import TlsFiles
+from kestrel.http.tokens import Probation
 from kestrel.log.route import Route
 from kestrel.net.admission import Origin
 from kestrel.overload import Level
@@ -59,6 +60,7 @@ class Briefing(Struct, frozen=True):
     with_metrics: bool = False
     level: int = levels.PREVIOUS
     strain: float = 0.0
+    probation: Probation | None = None
 
 
 class Report(Struct, frozen=True):

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from kestrel import limits, times
-from kestrel.cluster import lineage
+from kestrel.cluster import lineage, restore
 from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
@@ -105,6 +105,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if asked and earliest < latest:
             raise Unavailable(times.UNCONFIRMED_CLOCK)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
+        await restore.admit_offspring(view, issuer)
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)
         token = tokens.read(text)

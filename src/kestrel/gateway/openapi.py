@@ -279,7 +279,10 @@ OPERATIONS = {
     "POST /v1/partitions/{partition}/trust-disks": Operation(
         "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
     ),
-    "GET /v1/types": Operation("List the types of event that the cluster takes", record(types=array(TEXT))),
+    "GET /v1/types": Operation(
+        "List the types of event that the cluster takes",
+        record(types=array(TEXT), optional={"unconfirmed": said(FLAG, "After a restore: more may come.")}),
+    ),
     "GET /v1/measured-fields": Operation(
         "List the fields that sums and views read",
         record(sums=array(record(field=TEXT, types=array(TEXT))), views=array(TEXT)),
@@ -343,6 +346,9 @@ OPERATIONS = {
             ended_tokens=FLAG,
             revocations_read=array(TEXT),
             revocations_unread=array(TEXT),
+            revocations_recorded=FLAG,
+            notes=array(TEXT),
+            unconfirmed=FLAG,
             retired_secrets=array(TEXT),
             types=array(TEXT),
         ),
@@ -352,8 +358,12 @@ OPERATIONS = {
     "POST /v1/restore/timeline": Operation("Restore one partition", record(restored=FLAG), required={"file": TEXT}),
     "POST /v1/restore/finish": Operation(
         "End a restore, and open the cluster",
-        record(done=FLAG),
+        record(done=FLAG, notes=array(TEXT), unconfirmed=FLAG),
         body=record(backup=TEXT, orders=TEXT, optional={"more": FLAG, "add_types": array(TEXT)}),
+    ),
+    "POST /v1/confirm": Operation(
+        "Confirm a restore, and release all held invoices",
+        record(restore=FLAG, released=array(record(partition=COUNT, key=TEXT, cause=TEXT))),
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
     "GET /livez": Operation("Ask whether this node's loop runs", record(live=FLAG)),

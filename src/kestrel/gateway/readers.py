@@ -133,7 +133,10 @@ class Readers:
         advice = self._server.avoided, self._node.overload.level, takes_polls, self._node.pulse.clock_bounds
         routes, is_stale = list(view.routes.values()), self._node.keyring.is_stale()
         shared = view.settings, routes, addresses, secrets, view.revoked
-        return Briefing(*shared, *advice, has_old_secrets=is_stale, level=view.level, strain=self.strain())
+        probation, strain = self._node.restore_lock.probation, self.strain()
+        return Briefing(
+            *shared, *advice, has_old_secrets=is_stale, level=view.level, strain=strain, probation=probation
+        )
 
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:
         first = self._streaming.processes[0]

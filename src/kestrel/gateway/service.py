@@ -74,6 +74,7 @@ class Front:
         view = node.view
         api.tokens, api.revoked = Tokens(node.keyring), lambda: view.revoked
         api.grants, api.clock_bounds = GRANTS, lambda: node.pulse.clock_bounds
+        api.probation = lambda: node.restore_lock.probation
         view.on_change(self.server.enforce_revocations)
         node.keyring.on_change(self.server.review_tokens)
         issuing.install(api, api.tokens, view)

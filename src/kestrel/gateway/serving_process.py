@@ -52,6 +52,7 @@ class BriefedView:
         self.settings, self.clock_bounds, self.level = briefing.settings, briefing.clock_bounds, briefing.level
         self.keyring.is_stale = lambda: briefing.has_old_secrets
         self.keyring.replace(briefing.secrets)
+        self.probation = briefing.probation
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked
         for ended in filter(is_stripe, self.routes.keys() - {route.partition for route in briefing.routes}):
@@ -85,6 +86,7 @@ class ServingProcess:
             setup.query_names,
         )
         api.grants, api.clock_bounds = GRANTS, lambda: self.view.clock_bounds
+        api.probation = lambda: self.view.probation
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
         self._handover = Handover(end, self._server.adopt)
@@ -121,8 +123,7 @@ class ServingProcess:
         server.informed_until = time.monotonic() + TRUSTED_S
         server.avoid(briefing.avoided)
         self._reads.rounds.machine, self._reads.rounds.strain = briefing.overload, briefing.strain
-        if briefing.revoked is not None:
-            server.enforce_revocations()
+        server.enforce_revocations()
         self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS
         if not briefing.takes_polls:
             self._polls.keep(lambda _: False)

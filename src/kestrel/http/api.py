@@ -13,7 +13,7 @@ from kestrel import limits, times
 from kestrel.errors import Invalid, KestrelError, NotFound, Unavailable
 from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response, TooLarge
 from kestrel.http.sockets import SocketBatch
-from kestrel.http.tokens import Kind, Token, Tokens, Unauthorized
+from kestrel.http.tokens import Kind, Probation, Token, Tokens, Unauthorized
 
 
 class Access(Enum):
@@ -200,6 +200,7 @@ class Api:
         self.endpoints: list[Endpoint] = []
         self.tokens: Tokens | None = None
         self.revoked: Callable[[], Collection[str]] = frozenset
+        self.probation: Callable[[], Probation | None] = lambda: None
         self.clock_bounds: Callable[[], times.ClockBounds] = lambda: times.ANY_TIME
         self.grants: Mapping[Kind, tuple[str, ...]] = {}
         """For kinds of token that serve a job: how the operations that they may call begin, as in `GET /v1/counts`."""
@@ -284,6 +285,8 @@ class Api:
         if token.expires is not None and self.clock_bounds().has_passed(token.expires):
             ended = times.format_time(token.expires)
             raise TokenEnded(token, f"token {token.id} expired at {ended}; ask for a new one")
+        if probation := self.probation():
+            probation.check(token)
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 
     def ending_of(self, token: Token | None) -> KestrelError | None:

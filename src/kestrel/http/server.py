@@ -51,7 +51,7 @@ class Server(Shared):
             self._handshakes = Handshakes(tls, self._open, lambda: self.is_overloaded())
         self.listener = Listener(self._take, self._refusal, self.newcomers)
         self.avoided = False
-        self._revoked = 0
+        self._revoked: object = 0, None
 
     def adopt(self, client: socket.socket, first: bytes = b"", delay: Delay = NO_DELAY) -> None:
         """`first` is what another process has read from it, and `delay` how its input has fared there."""
@@ -140,7 +140,7 @@ class Server(Shared):
 
     def enforce_revocations(self) -> None:
         """Call when the revoked tokens may have changed. Open connections and streams are not exempt from them."""
-        if (revoked := len(self.api.revoked())) != self._revoked:
+        if (revoked := (len(self.api.revoked()), self.api.probation())) != self._revoked:
             self._revoked = revoked
             self.review_tokens()
 

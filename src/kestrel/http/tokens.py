@@ -138,6 +138,31 @@ def spared_in(revoked: Iterable[str]) -> set[str]:
     return {each[_ID_DIGITS:] for each in revoked if each.startswith(SPARED)} - {"", SPARED}
 
 
+class Probation(Struct, frozen=True):
+    """Until a restore is confirmed, any token from before it may be one that was revoked after the backup."""
+
+    cluster: str
+    roots: tuple[str, ...]
+    """The ids of the tokens that may be used, with all that they issue here: first the one that ran the restore."""
+    has_ended_tokens: bool
+    """The restore has ended all old ones, so any that is still valid is new."""
+
+    def admits(self, token: Token) -> bool:
+        """Ad servers can't wait for an operator, and their tokens read no user's data and change no order."""
+        if self.has_ended_tokens or token.kind in (Kind.INGEST, Kind.PACING) or token.id in self.roots:
+            return True
+        if not token.origin:
+            return self.cluster in token.between
+        return token.clusters[0] == self.cluster and token.root in self.roots
+
+    def check(self, token: Token) -> None:
+        if not self.admits(token):
+            raise Unavailable(
+                f"token {token.id} may have been revoked after the backup, so it waits until the restore is confirmed; "
+                f"an operator can use `kestrel cluster admin-token SECRET_FILE --cluster {self.cluster}`"
+            )
+
+
 class Author(Struct, frozen=True):
     """The token that made a change. Answers show it as `by`, and only to admins."""
 

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from kestrel.cluster import changes
+from kestrel.cluster import changes, restore
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import KestrelError
 from kestrel.log.route import COPIES
@@ -59,7 +59,8 @@ class ClusterTypes:
     async def run(self) -> None:
         while True:
             read = await self._wanted.get()
-            read.set_result(await self.find())
+            # Until a restore is confirmed, the operator may yet add a type that the old cluster had.
+            read.set_result(None if restore.is_unconfirmed(self._view) else await self.find())
             asked = len(self._view.directory.watched) if self._view.meta.problem else 0
             await asyncio.sleep(max(REST_S, asked / _QUESTIONS_PER_S))
 

@@ -8,8 +8,9 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel import levels
+from kestrel.backup import recording
 from kestrel.billing.advertisers import Census
-from kestrel.cluster import layouts
+from kestrel.cluster import layouts, restore
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import beside_replay, expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
@@ -62,6 +63,12 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_reach_level(node, partition))
             if partition.lost_until:
                 tasks.create_task(_repeat(node, partition, salvaging.DUTY, salvaging.Salvager().work, 1.0))
+            if node.config.archive:
+                books = recording.BookRecorder().work
+                tasks.create_task(_repeat(node, partition, recording.BOOKS_DUTY, books, recording.EVERY_S))
+            if node.config.archive and partition.number == 0:
+                orders = recording.OrderRecorder().work
+                tasks.create_task(_repeat(node, partition, recording.ORDERS_DUTY, orders, recording.EVERY_S))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
@@ -115,6 +122,8 @@ def _is_hurried(partition: Partition) -> bool:
 
 
 async def _expire(node: Node, partition: Partition) -> bool:
+    if restore.is_unconfirmed(node.view):  # The retention may have been raised after the backup.
+        return False
     return await expire(node, partition, first_awaited(node.view, partition))
 
 

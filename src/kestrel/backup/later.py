@@ -1,0 +1,100 @@
+"""Gives a restored cluster what was ordered after its backup, from the old namespace and from the old journal."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Iterator, Sequence
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from kestrel.backup.host import Host
+from kestrel.backup.merging import later_orders, lists_named
+from kestrel.backup.recovering import CALL_S, Applied, ApplyJournal, read_documents
+from kestrel.backup.revoking import is_outage
+from kestrel.cluster import changes, identity
+from kestrel.cluster.records import SHARED
+from kestrel.cluster.restore import Restore
+from kestrel.cluster.view import ClusterView
+from kestrel.epochs import orders
+from kestrel.epochs.orders import Order
+from kestrel.errors import Damaged, Unavailable
+from kestrel.meta import codec
+from kestrel.meta.batches import batches
+
+log = logging.getLogger(__name__)
+
+_KEYS = (changes.KEY, orders.PREFIX)
+_NAMED = 20
+
+
+async def apply_later_orders(node: Host, restore: Restore) -> tuple[str, ...]:
+    """Safe to repeat. Returns what the operator should know."""
+    recorded, stored = await read_documents(node, restore.source, *_KEYS), await _read_namespace(node, restore)
+    documents = [*recorded, *(stored or ())]
+    found = await asyncio.to_thread(lambda: [orders.decode(each) for key, each in documents if key != changes.KEY])
+    new = later_orders(partial(orders.known, node.view), found)
+    # Lists come before their orders, or a leader would pass over the minutes that need one.
+    lists = [*{each for order in new for each in lists_named(order)}]
+    applied = await node.leaders.each(lambda number: ApplyJournal(number, restore.source, lists), Applied, CALL_S)
+    for document in (each for key, each in documents if key == changes.KEY):
+        await _take_settings(node.view, document)
+    await _store(node.view, new)
+    return (*_describe(stored is not None, bool(recorded), applied, new),)
+
+
+async def _read_namespace(node: Host, restore: Restore) -> list[tuple[str, bytes]] | None:
+    store = replace(node.config, namespace=restore.namespace).open_meta(node.certificates)
+    try:
+        if (found := await identity.read_cluster(store)) and found.id == restore.source:
+            items = [item for key in _KEYS for item in await store.list(SHARED + key)]
+            return [(item.key.removeprefix(SHARED), codec.unwrap(item.value, item.key)) for item in items]
+    except (Damaged, Unavailable) as error:
+        if is_outage(error):
+            raise
+        log.warning("can't use the namespace %s: %s", restore.namespace, error)
+    finally:
+        await store.close()
+    return None
+
+
+async def _take_settings(view: ClusterView, document: bytes) -> None:
+    """With their history. Of two with one number, the one from a log has none."""
+    (own, revision), other = await changes.read(view), changes.newest({changes.KEY: document})
+    if other and not (own and own.follows(other)) and not await view.write(changes.KEY, document, revision):
+        raise Unavailable("another request changed the settings just now; try again")
+
+
+async def _store(view: ClusterView, new: Sequence[Order]) -> None:
+    values = {SHARED + orders.key_of(order.epoch.number): codec.wrap(msgspec.json.encode(order)) for order in new}
+    expected = {key: view.revision_of(key) for key in values}
+    for batch in filter(None, batches(values)):
+        if not await view.commit({key: expected[key] for key in batch}, batch):
+            raise Unavailable("another request changed the epochs just now; try again")
+
+
+def _describe(in_store: bool, in_bucket: bool, applied: Sequence[Applied], new: Sequence[Order]) -> Iterator[str]:
+    if in_store or in_bucket:
+        source = "the old cluster's metadata" if in_store else "the bucket"
+        yield f"Later epochs and settings were read from {source}. Check that the latest ones are there."
+    else:
+        yield "No later epochs or settings were found. Repeat any that were ordered after the backup."
+    if any(each.has_books for each in applied):
+        yield "Later rates and invoices were read from the bucket. Check that the latest ones are there."
+    else:
+        yield "No later rates or invoices were found. Repeat any rates that were set after the backup."
+    if diverged := sorted(name for each in applied for name in each.diverged):
+        yield f"The bucket's books differ from the backup's, and were left out, for {_some(diverged)}."
+    lacking = {name for each in applied for name in each.lacking}
+    if unlisted := [order.epoch.number for order in new if lacking & {each.name for each in lists_named(order)}]:
+        yield (
+            f"Long block lists are gone for these epochs: {_some(unlisted)}. Cancel any that is replaying, and order "
+            "their rules again in full, with --from their first minute."
+        )
+
+
+def _some(names: Sequence[object]) -> str:
+    more = f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else ""
+    return ", ".join(map(str, names[:_NAMED])) + more

@@ -1,0 +1,183 @@
+"""A leader's part in applying a journal. Only stores know the bucket, so a gateway asks them."""
+
+from __future__ import annotations
+
+import logging
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.backup import journal
+from kestrel.backup.host import Host
+from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal
+from kestrel.backup.work import for_each
+from kestrel.billing import decisions
+from kestrel.billing.books import SHARED, View
+from kestrel.billing.leader import ATTEMPTS, book, contended
+from kestrel.counting.epoch import StoredList
+from kestrel.epochs import orders
+from kestrel.errors import Damaged
+from kestrel.files.slices import in_slices
+from kestrel.limits import MIB
+from kestrel.serving.files import read_files, with_new_snapshots
+from kestrel.serving.windows import outline
+from kestrel.storage.bucket import PART_BYTES
+from kestrel.timeline.lists import file_of
+from kestrel.timeline.records import Lists
+from kestrel.topics import topic
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
+
+log = logging.getLogger(__name__)
+
+CALL_S = 600.0
+_PAGE_BYTES = 4 * MIB
+
+
+@levels.since(7)
+@topic(0x4C19A6E2)
+class ReadJournal(Struct, frozen=True):
+    """To the first partition's leader. Answered with a `Page` of the documents whose keys have these prefixes."""
+
+    cluster: str
+    prefixes: tuple[str, ...]
+    after: str
+
+
+class Page(Struct, frozen=True):
+    documents: list[tuple[str, bytes]]
+    """Keys and contents. A key may have several."""
+    next: str | None
+
+
+@levels.since(7)
+@topic(0xB83E5D07)
+class ApplyJournal(Struct, frozen=True):
+    """The partition takes that cluster's later rates and invoices, and these lists. Answered with `Applied`."""
+
+    partition: int
+    cluster: str
+    lists: list[StoredList]
+
+
+class Applied(Struct, frozen=True):
+    has_books: bool = False
+    """The journal has any advertiser's."""
+    diverged: list[str] = []
+    """The advertisers whose books in the journal don't continue the partition's, and were left out."""
+    lacking: list[str] = []
+    """The lists that the partition still lacks, by their names in the first partition."""
+
+
+def install(node: Host) -> None:
+    node.network.handle(ReadJournal, partial(_read, node))
+    node.network.handle(ApplyJournal, partial(_apply, node))
+
+
+async def read_documents(node: Host, cluster: str, *prefixes: str) -> list[tuple[str, bytes]]:
+    documents, after = list[tuple[str, bytes]](), ""
+    while True:
+        page = await node.leaders.call(0, ReadJournal(cluster, prefixes, after), Page, CALL_S, bulk=True)
+        documents += page.documents
+        if page.next is None:
+            return documents
+        after = page.next
+
+
+def _journals(node: Host, cluster: str) -> list[Journal]:
+    archives = filter(None, (node.config.moved_from, node.config.archive))
+    return [Journal(archive, cluster) for archive in archives] if cluster else []
+
+
+async def _read(node: Host, request: ReadJournal) -> Page:
+    where = {name: old for old in _journals(node, request.cluster) for name in await old.documents()}
+    names = [
+        name for name in sorted(where) if name > request.after and journal.key_in(name).startswith(request.prefixes)
+    ]
+    documents: list[tuple[str, bytes]] = []
+
+    async def read(name: str) -> None:
+        key = journal.key_in(name)
+        own = orders.known(node.view, int(key.removeprefix(orders.PREFIX))) if key.startswith(orders.PREFIX) else None
+        if not (own and own.ended and own.based_on):  # Those can't change, and there may be tens of thousands.
+            documents.append((key, await where[name].read_document(name)))
+
+    size = 0
+    async for some in in_slices(names, REQUESTS_AT_ONCE):
+        before = len(documents)
+        await for_each(some, read, REQUESTS_AT_ONCE)
+        if (size := size + sum(len(content) for _, content in documents[before:])) > _PAGE_BYTES:
+            return Page(documents, some[-1])
+    return Page(documents, None)
+
+
+async def _apply(node: Host, request: ApplyJournal) -> Applied:
+    await node.restore_lock.require_loading()
+    partition, has_books, diverged = node.leading(request.partition), False, list[str]()
+    await partition.confirm()
+
+    def lacking() -> list[StoredList]:
+        return [each for each in request.lists if not partition.timeline.holds([own_name(each)])]
+
+    def own_name(stored: StoredList) -> str:
+        return stored.in_partition(partition.number).name
+
+    for old in reversed(_journals(node, request.cluster)):
+        present = await old.lists() if lacking() else set()
+        for stored in lacking():
+            if journal.list_object(stored).name in present:
+                await _recover_list(node, partition, old, stored)
+        applied = await recover_books(node, partition, old)
+        has_books, diverged = has_books or applied.has_books, diverged + applied.diverged
+    return Applied(has_books, diverged, [each.name for each in lacking()])
+
+
+async def _recover_list(node: Host, partition: Partition, old: Journal, stored: StoredList) -> None:
+    file, source, offset = file_of(stored.in_partition(partition.number)), journal.list_object(stored), 0
+    while offset < file.size:
+        chunk = await old.bucket.read(source, offset, min(PART_BYTES, file.size - offset))
+        if not (offset := await node.files.receive(file, offset, chunk)):
+            raise Damaged(f"{old.bucket.url}/{source.name} fails its checksum; delete it, and restore again")
+    await partition.propose(Lists(await node.files.spread([file], partition.replica.route.nodes)))
+
+
+async def recover_books(node: Host, partition: Partition, old: Journal) -> Applied:
+    """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
+    versions, diverged = await old.versions(partition.number), list[str]()
+    own = {journal.account_of(name): books.version for name, books in partition.timeline.books.items()}
+
+    async def recover(account: str) -> None:
+        contents = await old.read_contents(partition.number, account, versions[account][-1])
+        for _ in range(ATTEMPTS):
+            if (done := await with_new_snapshots(partial(_book_lacking, node, partition, old, contents))) is None:
+                log.error("the books of %s in %s don't continue this cluster's", contents.advertiser, old.bucket.url)
+                diverged.append(contents.advertiser)
+            if done is not False:
+                return
+        raise contended(contents.advertiser)
+
+    has_lost = partition.timeline.has_lost
+    later = [account for account, each in versions.items() if each[-1] > own.get(account, 0) and has_lost(each[-1])]
+    shared = journal.account_of(SHARED)  # An invoice needs its pinned epochs, so those go first.
+    await for_each([account for account in later if account == shared], recover, 1)
+    await for_each([account for account in later if account != shared], recover, REQUESTS_AT_ONCE)
+    return Applied(bool(versions), diverged)
+
+
+async def _book_lacking(node: Host, partition: Partition, old: Journal, contents: Contents) -> bool | None:
+    """False if the books have changed meanwhile, and None if they have diverged."""
+    number, books = partition.number, View.of(partition.timeline, contents.advertiser)
+    lacking = await read_files(node, partition, "books", books.volumes, decisions.lacking, books, contents.entries)
+    if not lacking:
+        return None if lacking is None else True
+    entries: dict[str, bytes] = {}
+
+    async def read(key: str) -> None:
+        entries[key] = await old.read_entry(number, lacking[key])
+
+    await for_each(lacking, read, REQUESTS_AT_ONCE)
+    job = decisions.book, number, outline(partition.timeline, 0, 0), books, entries
+    return await book(node, partition, await read_files(node, partition, "books", (), *job))

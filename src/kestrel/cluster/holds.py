@@ -1,0 +1,77 @@
+"""Holds on invoices. A partition that may lack events or prices issues none until an operator confirms its state.
+
+They lie in the metadata store, so that they stay when a log goes back. A restore holds every partition.
+"""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.cluster import restore
+from kestrel.cluster.view import ClusterView
+from kestrel.errors import Conflict
+from kestrel.meta import codec
+
+KEY = "holds"
+RELEASE = "Once the senders have caught up, and all orders, rates and credits are back, run `kestrel cluster confirm`"
+_REMEMBERED = 4096
+
+
+class Hold(Struct, frozen=True):
+    partition: int
+    key: str
+    """Names the loss."""
+    cause: str
+
+
+class _Holds(Struct, frozen=True):
+    held: tuple[Hold, ...] = ()
+    released: tuple[tuple[int, str], ...] = ()
+    """The partitions and keys of the latest ones. Senders may go on reporting a loss after its release."""
+    format: Literal[1] = 1
+
+
+def known(view: ClusterView) -> tuple[Hold, ...]:
+    """Those that this node has heard of."""
+    return _decode(view.documents.get(KEY)).held
+
+
+async def place(view: ClusterView, partition: int, key: str, cause: str) -> None:
+    """Changes nothing if that loss is held already, or has been released. Nodes below level 7 would ignore it."""
+
+    def is_new(holds: _Holds) -> bool:
+        return (partition, key) not in (*holds.released, *((each.partition, each.key) for each in holds.held))
+
+    while is_new(_decode(view.documents.get(KEY))):
+        value, revision = await view.read(KEY)
+        if not is_new(holds := _decode(value)):
+            return
+        holds = replace(holds, held=(*holds.held, Hold(partition, key, cause)))
+        if await view.write(KEY, msgspec.json.encode(holds), revision):
+            return
+
+
+async def release(view: ClusterView) -> tuple[Hold, ...]:
+    """Ends them all, and returns them."""
+    while True:
+        value, revision = await view.read(KEY)
+        holds = _decode(value)
+        released = (*holds.released, *((each.partition, each.key) for each in holds.held))[-_REMEMBERED:]
+        if not holds.held or await view.write(KEY, msgspec.json.encode(_Holds((), released)), revision):
+            return holds.held
+
+
+async def require_none(view: ClusterView, partition: int) -> None:
+    """Raises unless the partition may issue invoices."""
+    if restore.is_unconfirmed(view):
+        raise Conflict(f"no invoice is issued, since {restore.UNCONFIRMED}. {RELEASE}")
+    value, _ = await view.read(KEY)
+    for hold in _decode(value).held:
+        if hold.partition == partition:
+            raise Conflict(f"the invoices of partition {partition} are held: {hold.cause}. {RELEASE}")
+
+
+def _decode(value: bytes | None) -> _Holds:
+    return codec.parse(value, _Holds, "the record of held invoices") if value else _Holds()

@@ -1,0 +1,190 @@
+"""A restored cluster takes what was ordered after its backup, and bills nothing until an operator confirms it."""
+
+import contextlib
+
+from botocore.exceptions import ClientError
+
+from kestrel.http.tokens import Kind, Tokens
+from tests.backup.story import FLAGS, HOUR, confirm, reach, read, run
+from tests.backup.tokens import KEEP, expect, issue, revoke, statuses, successor
+from tests.cluster import Etcd, event, wait_until
+from tests.s3 import S3, Fault
+from tests.serving.reading import ok, save, this_minute
+
+START = this_minute() // HOUR * HOUR - 3 * HOUR
+FIRST = {"advertiser": "acme", "from": START, "to": START + HOUR}
+SECOND = {"advertiser": "acme", "from": START + HOUR, "to": START + 2 * HOUR}
+FARM = "203.0.113.9"
+
+
+def clicks(prefix, time, count):
+    """Nine in ten come from the farm."""
+    ips = [FARM if n % 10 else "10.0.0.1" for n in range(count)]
+    return [event(f"{prefix}{n}", "acme", type="click", time=time + n, ip=ip, price=2) for n, ip in enumerate(ips)]
+
+
+def set_price(cluster, cpc):
+    ok(cluster.request("PUT", "/v1/advertisers/acme/rates", {"currency": "USD", "cpc": cpc, "from": START}))
+
+
+def block(cluster, addresses):
+    order = {"rules": {"block_ips": addresses}, "sums": {"click": "price"}, "replay_from": START}
+    reach(cluster, cluster.post("/v1/epochs", order).json()["epoch"], "active")
+
+
+def invoice(cluster, period=FIRST):
+    return wait_until(lambda: ok(cluster.post("/v1/invoices", period)), "the invoice")
+
+
+def back_up_before_any_block(cluster, folder):
+    save(cluster, clicks("a", START, 100))
+    set_price(cluster, "1")
+    run(cluster, "backup", folder)
+
+
+def test_without_a_bucket_nothing_is_billed_until_confirmed_and_no_id_gets_another_total(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        in_etcd = "--etcd", etcd.location
+        old = start_cluster(*FLAGS, *in_etcd)
+        back_up_before_any_block(old, backup := tmp_path / "backup")
+        block(old, [FARM])
+        set_price(old, "0.5")
+        ok(old.post("/v1/settings", {"retention": "200d"}))
+        sent = invoice(old)
+        assert sent["total"] == "5.00"
+        old.stop()
+
+        for name, repeats_price in ("forgetful", False), ("careful", True):
+            with successor(old, tmp_path / name, *in_etcd) as new:
+                outcome = run(new, "restore", backup, KEEP)
+                assert outcome["unconfirmed"] and "No later rates" in " ".join(outcome["notes"])
+                assert ok(new.get("/v1/settings"))["retention"] == "200d"
+                assert read(new, "/v1/measured-fields").json()["sums"] == [{"field": "price", "types": ["click"]}]
+                held = new.post("/v1/invoices", FIRST)
+                assert held.status == 409 and "kestrel cluster confirm" in held.json()["detail"]
+                wait_until(lambda new=new: "cluster confirm" in str(new.status()["problems"]), "the warning")
+                if repeats_price:
+                    set_price(new, "0.5")
+                confirm(new)
+                again = invoice(new)
+                assert again["total"] == ("5.00" if repeats_price else "10.00")
+                assert (again["id"] == sent["id"]) == repeats_price
+
+
+def test_old_tokens_wait_for_the_confirmation_except_those_of_ad_servers(start_cluster, tmp_path):
+    old = start_cluster(*FLAGS)
+    sender, pacer, admin, analyst = (issue(old, kind) for kind in ("ingest", "pacing", "admin", "analyst"))
+    reader, from_secret = old.token("advertiser", "acme"), old.token("admin")
+    run(old, "backup", backup := tmp_path / "backup")
+    old.stop()
+    with successor(old, tmp_path / "new") as new:
+        early = issue(new, "admin", admin)
+        run(new, "restore", backup, KEEP)
+        waiting = [admin, analyst, reader, from_secret, old.admin_token, early]
+        expect(new, valid=[sender, pacer], waiting=waiting)
+        for node in range(3):
+            assert new.get("/v1/counts", FIRST, token=reader, node=node).status == 503
+        assert new.post("/v1/confirm", token=from_secret).status == 503
+
+        named = Tokens((new.dir / "secret").read_text()).mint(Kind.ADMIN, between=(new.status()["cluster"],))
+        fresh = [named, issue(new, "admin", named), issue(new, "finance")]
+        expect(new, valid=fresh, waiting=waiting)
+        assert new.post("/v1/confirm", token=fresh[1]).status == 403
+        assert ok(new.post("/v1/confirm", token=named)) == {"restore": True, "released": []}
+        expect(new, valid=waiting)
+        wait_until(lambda: new.get("/v1/counts", FIRST, token=reader).status == 200, "the advertiser's counts")
+
+
+def test_nothing_expires_until_the_confirmation(start_cluster, tmp_path):
+    """The cut is among the later orders, and the operator restores in order to take it back."""
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        in_etcd = "--etcd", etcd.location
+        old = start_cluster(*FLAGS, *in_etcd)
+        back_up_before_any_block(old, backup := tmp_path / "backup")
+        ok(old.post("/v1/settings", {"retention": "1h", "cut": True, "accept_loss": True}))
+        old.stop()
+        with successor(old, tmp_path / "new", *in_etcd) as new:
+            run(new, "restore", backup, KEEP)
+            # It answers once the floors have followed the cut, or have been held back for ten seconds.
+            assert ok(new.post("/v1/settings", {"lateness": "2s"}))["held_back"] == [0, 1]
+            ok(new.post("/v1/settings", {"retention": "100d"}))
+            confirm(new)
+            assert ok(new.post(f"/v1/invoices/{invoice(new)['id']}/verify"))["ok"]
+
+
+def await_journal(s3: S3, folder, *texts):
+    def has_all():
+        with contextlib.suppress(ClientError):  # An object was replaced just now.
+            content = b"".join(s3.get(key) for key in s3.sizes() if f"/orders/{folder}" in key)
+            return all(text.encode() in content for text in texts)
+
+    wait_until(has_all, f"{texts} in the journal")
+
+
+def test_a_bucket_brings_back_orders_lists_revocations_rates_and_invoices(start_cluster, s3: S3, tmp_path):
+    old = start_cluster(*FLAGS, "--archive", s3.url)
+    leaked, kept = issue(old, "ingest"), issue(old, "ingest")
+    back_up_before_any_block(old, backup := tmp_path / "backup")
+    save(old, later := clicks("b", START + 1000, 100) + clicks("c", START + HOUR, 50))
+
+    s3.fault = Fault.THROTTLING
+    ok(revoke(old, leaked))
+    expect(old, ended=[leaked])
+    block(old, [FARM, *(f"10.1.{n // 256}.{n % 256}" for n in range(20_000))])
+    set_price(old, "0.5")
+    ok(old.post("/v1/settings", {"add_types": ["sale"]}))
+    s3.fault = Fault.NONE
+    sent = invoice(old)
+    assert sent["total"] == "10.00"
+    await_journal(s3, "lists/", "PAR1")
+    await_journal(s3, "metadata/", leaked.split(".")[2], '"sale"', '"activated":true')
+    await_journal(s3, "books/", sent["id"])
+    old.stop()
+
+    with successor(old, tmp_path / "new", "--archive", s3.url) as new:
+        run(new, "restore", backup, KEEP)
+        expect(new, valid=[kept], ended=[leaked])
+        assert ok(new.get("/v1/types")) == {"types": ["impression", "click", "sale"], "unconfirmed": True}
+        assert invoice(new) == sent
+        assert new.post(f"/v1/invoices/{sent['id']}/verify").status == 410
+        save(new, later)
+        confirm(new)
+        following = invoice(new, SECOND)
+        assert (following["total"], following["adjustments"]) == ("2.50", [])
+        assert ok(new.post(f"/v1/invoices/{following['id']}/verify"))["ok"]
+        assert statuses(new, leaked) == [401]
+
+
+def test_a_list_that_is_gone_is_named_and_holds_up_the_confirmation(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        in_etcd = "--etcd", etcd.location
+        old = start_cluster(*FLAGS, *in_etcd)
+        back_up_before_any_block(old, backup := tmp_path / "backup")
+        block(old, addresses := [FARM, *(f"10.1.{n // 256}.{n % 256}" for n in range(20_000))])
+        old.stop()
+        with successor(old, tmp_path / "new", *in_etcd) as new:
+            assert "gone for these epochs: 2." in " ".join(run(new, "restore", backup, KEEP)["notes"])
+            refused = new.post("/v1/confirm")
+            assert refused.status == 503 and "epoch 2" in refused.json()["detail"]
+            wait_until(lambda: ok(new.post("/v1/epochs/2/cancel")), "the cancellation")
+            block(new, addresses)
+            confirm(new)
+            assert invoice(new)["total"] == "10.00"
+
+
+def test_a_partition_that_lost_its_disks_takes_its_rates_and_invoices_back_from_the_bucket(start_cluster, s3: S3):
+    cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--archive", s3.url)
+    save(cluster, events := clicks("a", START, 100) + clicks("b", START + HOUR, 50))
+    set_price(cluster, "0.5")
+    sent = invoice(cluster)
+    await_journal(s3, "books/", sent["id"])
+    cluster.kill(0, 1, 2)
+    for node in range(3):
+        cluster.wipe(node)
+    cluster.restart(0, 1, 2)
+    wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
+    assert read(cluster, f"/v1/invoices/{sent['id']}").json() == sent
+    wait_until(lambda: cluster.send(events).status == 202, "the partition to take events")
+    save(cluster, events)
+    following = invoice(cluster, SECOND)
+    assert (following["total"], following["adjustments"]) == ("25.00", [])
