@@ -111,14 +111,16 @@ WITH records AS NOT MATERIALIZED (
             '^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$', ['sign', 'whole', 'fraction', 'exponent']) AS spelt
     FROM quoted
 ), valued AS (
-    -- `digits` has no leading zeros. In millionths, `places` of them lie before the point.
-    SELECT *, ltrim(spelt.whole || spelt.fraction, '0') AS digits,
-        len(digits) - len(spelt.fraction) + 6 + coalesce(try_cast(spelt.exponent AS DOUBLE), 0) AS places,
-        least(greatest(places, 0), 15)::INTEGER AS cut,
+    -- `digits` has no leading zeros. `places` of them lie within the decimals that the sum keeps.
+    SELECT *, coalesce((getvariable('sum_places')::JSON ->> type)::INTEGER, 9) AS decimals,
+        ltrim(spelt.whole || spelt.fraction, '0') AS digits,
+        len(digits) - len(spelt.fraction) + decimals + coalesce(try_cast(spelt.exponent AS DOUBLE), 0) AS places,
+        least(greatest(places, 0), 9 + decimals)::INTEGER AS cut,
         ('0' || rpad(digits, cut, '0'))::BIGINT AS kept, rtrim(digits[cut + 1:], '0') AS dropped,
-        CASE WHEN spelt.whole = '' THEN NULL WHEN digits = '' THEN 0 WHEN spelt.sign = '-' OR places > 15 THEN NULL
+        CASE WHEN spelt.whole = '' THEN NULL WHEN digits = '' THEN 0
+            WHEN spelt.sign = '-' OR places > 9 + decimals THEN NULL
             WHEN places < 0 THEN 0 ELSE kept + (dropped > '5' OR (dropped = '5' AND kept % 2 = 1))::INTEGER
-        END AS millionths,
+        END * (10 ** (9 - decimals))::BIGINT AS billionths,
         coalesce([if(json_type(own) = 'VARCHAR' AND strlen(own ->> '$') BETWEEN 1 AND 128, own ->> '$', NULL)
             FOR own IN [contents[list_position(names, name)] FOR name IN getvariable('view')::VARCHAR[]]],
             [campaign]) AS own_key
@@ -131,8 +133,8 @@ WITH records AS NOT MATERIALIZED (
 ), by_type AS (
     SELECT advertiser, key, epoch_ms(minute * 60000) AS start, type,
         count(*) FILTER (NOT keyed.invalid) AS count, count(*) FILTER (keyed.invalid) AS invalid,
-        if(has_sum, coalesce(sum(millionths) FILTER (NOT keyed.invalid), 0)::DECIMAL(31, 0) * 0.000001, NULL) AS sum,
-        if(has_sum, count(*) FILTER (NOT keyed.invalid AND millionths IS NULL), NULL) AS missing
+        if(has_sum, coalesce(sum(billionths) FILTER (NOT keyed.invalid), 0)::DECIMAL(28, 0) * 0.000000001, NULL) AS sum,
+        if(has_sum, count(*) FILTER (NOT keyed.invalid AND billionths IS NULL), NULL) AS missing
     FROM keyed
     GROUP BY advertiser, key, minute, type, has_sum
 )

@@ -24,7 +24,7 @@ Json = dict[str, Any]
 def _amount(text: str) -> Fraction | None:
     text = json.loads(text) if text.startswith('"') else text
     is_number = re.fullmatch(r"-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?", text)
-    return round(Fraction(text), 6) if is_number and 0 <= Fraction(text) < 10**9 else None
+    return round(Fraction(text), 9) if is_number and 0 <= Fraction(text) < 10**9 else None
 
 
 def _key(event: Sold, field: str) -> str | None:
@@ -40,7 +40,7 @@ def _spelling(text: str) -> str | None:
 
 
 def _decimal(number: Fraction) -> str:
-    return "{}.{:06}".format(*divmod(int(number * 10**6), 10**6))
+    return re.sub("0{1,3}$", "", "{}.{:09}".format(*divmod(int(number * 10**9), 10**9)))
 
 
 def events_in(tally: Json) -> int:
@@ -59,14 +59,14 @@ def _cost(tally: Json) -> Fraction:
 
 
 def _billable(campaigns: dict[str, Json]) -> Counter[tuple[str, str]]:
-    """By campaign and figure: its valid events, and its sums in millionths."""
+    """By campaign and figure: its valid events, and its sums in billionths."""
     figures: Counter[tuple[str, str]] = Counter()
     for name, tally in campaigns.items():
         types = tally.get("types", {})
         figures.update({(name, kind): tally[kind] for kind in ("impressions", "clicks")})
         figures[name, ADDED] = types.get(ADDED, {}).get("count", 0)
         for kind, own in types.items():
-            figures[name, f"{kind} sum"] = int(Fraction(own.get("sum", 0)) * 10**6)
+            figures[name, f"{kind} sum"] = int(Fraction(own.get("sum", 0)) * 10**9)
     return +figures
 
 

@@ -26,13 +26,13 @@ def ms(text):
 
 
 @functools.cache
-def millionths(value):
-    """The value as a sum takes it, or -1 if it is missing."""
+def amount(value):
+    """The value as a sum takes it, in billionths, or -1 if it is missing."""
     try:
         number = Fraction(str(value))
     except ValueError:
         return -1
-    return round(number * 10**6) if 0 <= number < 10**9 else -1
+    return round(number * 10**9) if 0 <= number < 10**9 else -1
 
 
 def figures(counts):
@@ -43,7 +43,7 @@ def figures(counts):
         both = [typed["count"], typed.get("invalid", 0)]
         if kind != "conversion" and both != plain[:2]:
             both = [-1, -1]  # It contradicts itself, so it must match nothing.
-        plain[:] = [*both, int(typed.get("sum", "0").replace(".", "")), typed.get("missing", 0)]
+        plain[:] = [*both, billionths(typed.get("sum", "0")), typed.get("missing", 0)]
     return out
 
 
@@ -69,12 +69,12 @@ def cents(rates, campaign, counts):
     own = rates["campaigns"].get(campaign, {})
     plain, prices = rates | own, rates.get("prices", {}) | own.get("prices", {})
     counts = counts.tolist()
-    cost = billionths(plain["cpm"]) * counts[0][VALID] * 1000 + billionths(plain["cpc"]) * counts[1][VALID] * 10**6
+    cost = billionths(plain["cpm"]) * counts[0][VALID] * 10**6 + billionths(plain["cpc"]) * counts[1][VALID] * 10**9
     for kind, price in prices.items():
         typed = counts[TYPES.index(kind)]
-        cost += billionths(price.get("each", 0)) * typed[VALID] * 10**6
+        cost += billionths(price.get("each", 0)) * typed[VALID] * 10**9
         cost += billionths(price.get("of_sum", 0)) * typed[SUM]
-    return Fraction(cost, 10**13)
+    return Fraction(cost, 10**16)
 
 
 class Events:
@@ -99,7 +99,7 @@ class Events:
             key = COUNTRIES.index(country) if view else CAMPAIGNS.index(event["campaign"])
             key = event["slot"] if view == "wide" else key
             cell = (key * len(TYPES) + TYPES.index(event["type"])) * 4
-            value = millionths(event[sums[event["type"]]]) if valid and event["type"] in sums else 0
+            value = amount(event[sums[event["type"]]]) if valid and event["type"] in sums else 0
             cells.append((cell + (VALID if valid else INVALID), cell + (MISSING if value < 0 else SUM), abs(value)))
         return np.array(cells, np.int64).reshape(-1, 3).T
 
@@ -113,9 +113,9 @@ class Events:
             keys = SLOTS if view == "wide" else len(COUNTRIES if view else CAMPAIGNS)
             low, high = np.zeros((2, keys * len(TYPES) * 4), np.int64)
             np.add.at(low, verdicts, self.copies[:n])
-            np.add.at(low, sums, values % 10**6 * self.copies[:n])
-            np.add.at(high, sums, values // 10**6 * self.copies[:n])
-            self.counted[how, n] = (high.astype(object) * 10**6 + low).reshape(-1, len(TYPES), 4)
+            np.add.at(low, sums, values % 10**9 * self.copies[:n])
+            np.add.at(high, sums, values // 10**9 * self.copies[:n])
+            self.counted[how, n] = (high.astype(object) * 10**9 + low).reshape(-1, len(TYPES), 4)
         return self.counted[how, n]
 
 

@@ -1,9 +1,11 @@
 """Small stories about prices with dates, each with amounts worked out by hand."""
 
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from kestrel import limits
@@ -243,7 +245,9 @@ def test_a_preview_prices_each_minute_at_its_own_rates(tmp_path: Path) -> None:
 
     def changes() -> list[Change]:
         staged = timeline.select("block"), timeline.schedule, 2, FIRST, timeline.exact_until, ()
-        return price_preview(world.store, *staged, {"a1": View.of(timeline, "a1")})
+        found = price_preview(world.store, *staged, {"a1": View.of(timeline, "a1")})
+        assert all(Decimal(each.unrounded) == Decimal(each.amount) for each in found)
+        return [replace(each, unrounded=UNSET) for each in found]
 
     assert changes() == [Change("a1", 0, -3, "USD", "-1.20")]
     shop.set_rates(DEAR, FIRST + 1)

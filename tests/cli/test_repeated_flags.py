@@ -2,7 +2,7 @@
 
 import pytest
 
-from kestrel.cli import files, rates, replay
+from kestrel.cli import epochs, files, rates
 from kestrel.errors import Invalid
 from tests.cli.test_empty_arguments import parse
 
@@ -31,8 +31,8 @@ def test_the_same_value_a_list_and_a_servers_flag_may_repeat():
     ("read", "command"),
     [
         (rates._edits, "invoice rates acme --each sale=1 --campaign vip --each sale=2"),
-        (replay._measures, "replay --sum click=a --sum click=b"),
-        (replay._measures, "replay --view geo= --view geo=country"),
+        (epochs._measures, "replay --sum click=a --sum click=b"),
+        (epochs._measures, "measure --view geo= --view geo=country"),
         (files.mapping_of, "import a.csv --value type:1=click --value type:1=impression"),
     ],
 )

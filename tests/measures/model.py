@@ -20,6 +20,7 @@ KNOWN_FIELDS = ("id", "type", "advertiser", "campaign", "time", "user", "publish
 AMOUNTS = [
     *("0", "-0", "-0.0", "7", "0.25", "301.25", "1e2", "1.5E-3", '"12.5"', '"1e3"', r'"\u0031.5"', "17179.869184"),
     *("0.0000005", "0.0000015", "0.00000050000000000000000001", "2.4999994999999999999999", "4e-7", "1e-400", "0e400"),
+    *("0.0000125", "0.0000000005", "0.0000000015", "1.234567891", "999999999.999999999", "999999999.9999999995"),
     *("999999999.999999", "999999999.9999995", "1000000000", "1e9", "0.001e11", "1e400", "-1", "-0.0000001"),
     *('""', '" 1"', '"1 "', '"+1"', '".5"', '"1."', '"01"', '"1,5"', '"NaN"', '"1e"', "null", "true", "[1]", '{"a":1}'),
 ]
@@ -69,10 +70,10 @@ def minute_of(event: Event) -> int:
     return event["time"] // 60_000
 
 
-def amount_of(text: str) -> Fraction | None:
+def amount_of(text: str, places: int = 6) -> Fraction | None:
     text = json.loads(text) if text.startswith('"') else text
     if re.fullmatch(r"-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?", text, re.ASCII) and 0 <= Fraction(text) < 10**9:
-        return round(Fraction(text), 6)
+        return round(Fraction(text), places)
     return None
 
 
@@ -82,7 +83,10 @@ def key_of(event: Event, field: str) -> str | None:
     return key if 1 <= len(key.encode()) <= 128 else None
 
 
-def decimal(number: Fraction, places: int = 6) -> str:
+def decimal(number: Fraction, places: int | None = None) -> str:
+    """By default with the six to nine places that a sum needs."""
+    if places is None:
+        places = next(each for each in range(6, 10) if (number * 10**each).denominator == 1)
     whole, rest = divmod(abs(round(number * 10**places)), 10**places)
     return f"{'-' * (number < 0)}{whole}.{rest:0{places}}"
 
@@ -111,7 +115,9 @@ class Model:
         ]
 
     def value(self, event: Event) -> Fraction | None:
-        return amount_of(event.get(self.epoch_of(minute_of(event)).sums.get(event["type"]), "null"))
+        summed = self.epoch_of(minute_of(event)).sums.get(event["type"])
+        field, places = (summed.field, 9) if hasattr(summed, "field") else (summed, 6)
+        return amount_of(event.get(field, "null"), places)
 
     def tally(self, verdicts: list[Verdict], start: int, end: int) -> Json:
         events = Counter((event["type"], is_valid) for event, is_valid in verdicts)

@@ -1,7 +1,7 @@
 from kestrel.counting.epoch import Epoch
 from tests.cluster import event, wait_until
 from tests.measures.model import ADDED
-from tests.measures.test_cluster import FLAGS, SUMS, VIEWS, User
+from tests.measures.test_cluster import FIELDS, FLAGS, SUMS, VIEWS, User
 
 
 def test_adding_a_type_succeeds_only_once_no_gateway_would_reject_it(start_cluster):
@@ -32,7 +32,7 @@ def test_the_first_types_and_views_count_right_although_each_order_loses_a_leade
 
     cluster.wait_healthy()
     second = cluster.leader(0)
-    reply = cluster.post("/v1/epochs", {"sums": SUMS, "views": VIEWS, "replay_from": user.span[1]})
+    reply = cluster.post("/v1/epochs", {"sums": FIELDS, "views": VIEWS, "replay_from": user.span[1]})
     assert reply.status == 202, reply.body
     cluster.kill(second)
     path = f"/v1/epochs/{reply.json()['epoch']}"

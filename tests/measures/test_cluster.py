@@ -14,14 +14,16 @@ import pyarrow.parquet as pq
 import pytest
 
 from kestrel.client import Client
-from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.epoch import Epoch, FineSum, Rules
 from kestrel.errors import Conflict
 from kestrel.times import format_minute, parse_minute
 from tests.cluster import Cluster, event, wait_until
 from tests.measures.model import Event, Json, Model, as_lines, counts_of, decimal, draw
 
 FLAGS = "--partitions", "1", "--lateness", "1s", "--ahead", "1s"
-SUMS, VIEWS = {"impression": "price", "conversion": "revenue"}, {"geo": ("country", "device")}
+FIELDS = {"impression": "price", "conversion": "revenue"}
+SUMS = {kind: FineSum(field) for kind, field in FIELDS.items()}
+VIEWS = {"geo": ("country", "device")}
 RATES = {"cpc": "0.4", "prices": {"conversion": {"each": "5", "of_sum": "0.1"}, "impression": {"of_sum": "0.001"}}}
 
 
@@ -94,7 +96,7 @@ def user(request: pytest.FixtureRequest, start_shared_cluster: Callable[..., Clu
         user.send([*range(user.start, user.start + 6), user.now], node)
     user.check()
     flags = "--sum", "impression=price", "--sum", "conversion=revenue", "--view", "geo=country,device"
-    user.run("replay", *flags, "--from", format_minute(user.start + 2), "--yes")
+    user.run("measure", *flags, "--from", format_minute(user.start + 2), "--yes")
     user.epoch_of = lambda minute: Epoch(2, sums=SUMS, views=VIEWS) if minute >= user.start + 2 else Epoch(1)
     with user.client:
         yield user
@@ -108,7 +110,12 @@ def user(request: pytest.FixtureRequest, start_shared_cluster: Callable[..., Clu
         ("epochs", {"sums": {"convresion": "price"}}, "--add-type"),
         ("epochs", {"sums": {"click": ""}}, "1 to 128 bytes"),
         ("epochs", {"sums": {"click": "user"}}, "holds no amount"),
+        ("epochs", {"sums": {"click": "price,payout"}, "new_fields": True}, "only one field"),
+        ("epochs", {"edit_sums": {"impression": "bid.price"}}, "The nearest that they have is 'price'"),
+        ("epochs", {"edit_sums": {"click": "Price"}}, "The nearest that they have is 'price'"),
+        ("epochs", {"edit_sums": {"video_view": "revenu"}}, "The nearest that they have is 'revenue'"),
         ("epochs", {"views": {"who": ["ip"]}}, "can't count by ip"),
+        ("epochs", {"views": {"who": ["userAgent"]}}, "can't count by userAgent"),
         ("epochs", {"views": {"a/b": ["x"]}}, "can't name a view"),
         ("epochs", {"views": {"v": [*"abcd"]}}, "1 to 3"),
         ("epochs", {"views": {"v": ["a", "a"]}}, "twice"),
@@ -153,8 +160,8 @@ def test_the_feed_exports_and_audits(user: User, tmp_path: Path) -> None:
     for view in (), ("--view", "geo"):
         user.run("export", "a", *span, *view, "-o", str(tmp_path / "counts.parquet"))
         total = sum(filter(None, pq.read_table(tmp_path / "counts.parquet")["conversion_sum"].to_pylist()))
-        assert str(total) == expected["types"]["conversion"]["sum"]
-        assert str(total) in user.run("counts", "a", *span, *view, "--top", "1").splitlines()[-2]
+        assert (total := decimal(Fraction(total))) == expected["types"]["conversion"]["sum"]
+        assert total in user.run("counts", "a", *span, *view, "--top", "1").splitlines()[-2]
     rows = csv.DictReader(io.StringIO(user.run("export", "--changes", "--state", str(tmp_path / "state"))))
     assert {"impression_sum", "video_view_count"} <= {*rows.fieldnames}
     assert user.run("audit", *user.span).startswith("OK")

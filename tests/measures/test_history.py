@@ -37,7 +37,7 @@ from kestrel.changes import cursor, plan
 from kestrel.cli.evidence import Sums, periods_of
 from kestrel.counting import reference, tallies
 from kestrel.counting.columns import Columns
-from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.epoch import Epoch, FineSum, Rules
 from kestrel.counting.fields import NamedFields
 from kestrel.counting.fold import Fold
 from kestrel.epochs.catches import Trial, try_rules
@@ -67,7 +67,12 @@ from tests.slowpath.world import event as new_event
 
 START = MIDNIGHT - 4
 VIEWS = {"geo": ("country", "device"), "mix": ("campaign", "device")}
-SUMS = [{}, {"impression": "price"}, {"conversion": "revenue", "click": "price"}, {"conversion": "price"}]
+SUMS = [
+    {},
+    {"impression": FineSum("price")},
+    {"conversion": FineSum("revenue"), "click": "price"},
+    {"conversion": "price", "impression": "price", "click": FineSum("price")},
+]
 PRICES = [{"each": "5"}, {"of_sum": "0.001"}, {"each": "0.004", "of_sum": "0.123456789012"}, {}]
 
 
@@ -253,9 +258,9 @@ class Story(World):
 
     def check_preview(self, epoch: Epoch, start: int, end: int) -> None:
         scope = self.files("block"), self.timeline.schedule, epoch.number, start, end, (), View.of_all(self.timeline)
-        amounts = [Fraction(each.amount) for each in price_preview(self.store, *scope) if each.advertiser == "a"]
+        amounts = [Fraction(each.unrounded) for each in price_preview(self.store, *scope) if each.advertiser == "a"]
         old, new = (self.costs(self.model(epoch=each), start, end) for each in (None, epoch))
-        assert sum(amounts) == sum(round(new[line] - old[line], 2) for line in old)
+        assert sum(amounts) == sum(new[line] - old[line] for line in old)
 
     def check_catches(self) -> None:
         timeline, epoch = self.timeline, Epoch(self.timeline.last_epoch + 1, Rules(("p3", "p4")))
@@ -431,7 +436,7 @@ def test_counts_that_outlast_their_raw_records_agree_with_the_model(seed: int, t
 
 def test_an_audit_finds_a_wrong_sum_that_the_kernel_would_repeat(tmp_path: Path, monkeypatch) -> None:
     sound = NamedFields.amounts
-    monkeypatch.setattr(NamedFields, "amounts", lambda *given: (found := sound(*given)) + (found == 250_000))
+    monkeypatch.setattr(NamedFields, "amounts", lambda *given: (found := sound(*given)) + (found == 250_000_000))
     story = Story(tmp_path, 0, 10_000)
     story.enforce(replace(story.new_epoch(), sums={"impression": "price", "click": "price"}))
     story.live(12)
@@ -455,11 +460,17 @@ def test_a_replay_that_changes_only_an_added_type_is_noticed(tmp_path: Path) -> 
 def test_the_query_for_duckdb_gives_the_same(tmp_path: Path, monkeypatch) -> None:
     story = Story(tmp_path / "kestrel-data/n0/files", 0, 10_000)
     sums = {"impression": "price", "click": "price", "conversion": "revenue"}
-    story.enforce(Epoch(3, Rules(("p1",), max_clicks_per_user=1), sums=sums, views=VIEWS))
+    story.enforce(Epoch(3, Rules(("p1",), max_clicks_per_user=1), sums=sums | {"click": FineSum("price")}, views=VIEWS))
+    places = json.dumps({"impression": 6, "conversion": 6})
     story.live(16)
     monkeypatch.chdir(tmp_path)
     for view in "", "geo":
-        variables = {"sums": json.dumps(sums), "view": [*VIEWS[view]] if view else None, "dedup_minutes": 3}
+        variables = {
+            "sums": json.dumps(sums),
+            "sum_places": places,
+            "view": [*VIEWS[view]] if view else None,
+            "dedup_minutes": 3,
+        }
         with duckdb.connect(config={"threads": 1}) as database:
             database.execute(SET_UP)
             for name, value in (variables | {"block_publishers": ["p1"], "max_clicks_per_user": 1}).items():
@@ -470,5 +481,5 @@ def test_the_query_for_duckdb_gives_the_same(tmp_path: Path, monkeypatch) -> Non
         for advertiser, key, start, name, count, invalid, total, missing in rows:
             minute = int(start.replace(tzinfo=UTC).timestamp()) // 60
             expected = model.window(advertiser, minute, minute + 1, view)["rows"][tuple(key) if view else key[0]]
-            summed = {} if total is None else {"sum": str(total), "missing": missing}
+            summed = {} if total is None else {"sum": decimal(Fraction(total)), "missing": missing}
             assert {"count": count, "invalid": invalid} | summed == expected["types"][name]

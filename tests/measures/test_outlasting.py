@@ -1,5 +1,6 @@
 """On real nodes: counts whose raw events have expired stay right through replays, undos, lost blocks and backups."""
 
+import re
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -15,11 +16,11 @@ from kestrel.times import format_minute, parse_minute
 from tests.backup.story import refusal
 from tests.cluster import Cluster, Reply, wait_until
 from tests.measures.model import ADDED, Event, Json, Model, as_lines, counts_of, decimal, draw
+from tests.measures.test_cluster import FIELDS, SUMS, VIEWS
 from tests.storage.test_lost_files import delete_everywhere
 
 DAY = 1440
 FLAGS = "--partitions", "1", "--lateness", "1s", "--ahead", "1s", "--retention", "200d"
-SUMS, VIEWS = {"impression": "price", "conversion": "revenue"}, {"geo": ("country", "device")}
 RATES = {"cpc": "0.4", "prices": {"conversion": {"each": "5", "of_sum": "0.1"}, "impression": {"of_sum": "0.001"}}}
 FIRST = Epoch(2, sums=SUMS, views=VIEWS)
 STRICT = Epoch(3, Rules(("p1",), max_clicks_per_user=1), sums=SUMS, views=VIEWS)
@@ -133,12 +134,12 @@ def network(request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster
         if request.param == "spread":
             run(cluster, "cluster", "spread", "a", "--over", "2")
         start = format_minute(network.oldest - 2 * DAY)
-        network.order(sums=SUMS, views=VIEWS, replay_from=start)
+        network.order(sums=FIELDS, views=VIEWS, replay_from=start)
         network.client.call("PUT", "/v1/advertisers/a/rates", {"currency": "USD", "from": start} | RATES)
         yield network
 
 
-def test_a_staged_replay_switches_expired_minutes_and_its_undo_leaves_them(network: Network) -> None:
+def test_a_staged_replay_switches_expired_minutes_and_its_undo_must_say_that_it_leaves_them(network: Network) -> None:
     minutes = network.oldest, network.old, network.recent
     for minute in minutes:
         network.send(minute)
@@ -156,7 +157,9 @@ def test_a_staged_replay_switches_expired_minutes_and_its_undo_leaves_them(netwo
     network.epoch_of = lambda _: STRICT
     network.check(*minutes)
 
-    network.order(undo=number)
+    refused = network.cluster.cli("replay", "rollback", "--yes")
+    assert refused.returncode == 1 and "can't be undone in full" in refused.stderr
+    network.order(undo=number, replay_from=re.search(r"--from (\S+)\)", refused.stderr)[1])
     network.epoch_of = lambda minute: FIRST if minute == network.recent else STRICT
     network.cluster.kill(network.cluster.leader(0))
     network.check(*minutes)

@@ -16,7 +16,7 @@ from kestrel.counting import reference, tallies
 from kestrel.counting.columns import Columns, select_rows
 from kestrel.counting.decode import Router
 from kestrel.counting.definition import Counter
-from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.epoch import Epoch, FineSum, Rules, Summed
 from kestrel.counting.fields import NamedFields
 from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.spaces import Space
@@ -30,7 +30,7 @@ MINUTE = 30_000_000
 EPOCH = Epoch(
     2,
     Rules(block_publishers=("p3",)),
-    sums={"impression": "price", "click": "price", "conversion": "revenue"},
+    sums={"impression": FineSum("price"), "click": "price", "conversion": FineSum("revenue")},
     views={"geo": ("country", "device"), "mix": ("campaign", "type", "publisher")},
 )
 
@@ -67,25 +67,26 @@ def figures(
     return tallies_of({space: cells.by_campaign() for space, cells in found.items()})
 
 
-def prices(extras: list[str]) -> list[int]:
+def prices(extras: list[str], summed: Summed = "price") -> list[int]:
     columns = Columns.from_arrow(
         pa.table({"extra": extras, "type": ["click"] * len(extras), "time": [0] * len(extras)})
     )
-    return NamedFields(columns, Epoch(2, sums={"click": "price"})).amounts("price", np.ones(len(extras), bool)).tolist()
+    return NamedFields(columns, Epoch(2, sums={"click": summed})).amounts(summed, np.ones(len(extras), bool)).tolist()
 
 
-def test_amounts_are_read_exactly_and_rounded_half_to_even() -> None:
+@pytest.mark.parametrize(("summed", "places"), [("price", 6), (FineSum("price"), 9)])
+def test_amounts_are_read_exactly_and_rounded_half_to_even(summed: Summed, places: int) -> None:
     random, texts = Random(1), [*AMOUNTS]
     for _ in range(5000):
-        fraction = "".join(random.choices("00059", k=random.randrange(10)))
+        fraction = "".join(random.choices("00059", k=random.randrange(13)))
         exponent = random.choice(["", f"e{random.randrange(-12, 12)}"])
         texts.append(f"{random.randrange(10 ** random.randrange(11))}{'.' * bool(fraction)}{fraction}{exponent}")
     extras = [f'{{"price":1,"a":{{"price":2}},"pric\\u0065": {text}}}' for text in texts]
-    found = prices(extras)
-    for text, extra, millionths in zip(texts, extras, found, strict=True):
-        amount = amount_of(text)
-        assert millionths == (-1 if amount is None else amount * 10**6), text
-        assert reference.amount_of(reference.field_of({"position": 1, "extra": extra}, "price")) == amount, text
+    found = prices(extras, summed)
+    for text, extra, billionths in zip(texts, extras, found, strict=True):
+        amount = amount_of(text, places)
+        assert billionths == (-1 if amount is None else amount * 10**9), text
+        assert reference.amount_of(reference.field_of({"position": 1, "extra": extra}, "price"), places) == amount, text
 
 
 def test_fields_are_found_however_they_lay_in_the_event_before() -> None:
@@ -95,7 +96,7 @@ def test_fields_are_found_however_they_lay_in_the_event_before() -> None:
         members = [f"{random.choice(names)}:{random.choice(AMOUNTS)}" for _ in range(random.choice([0, 1, 2, 3, 40]))]
         extras.append("{" + random.choice([",", " , "]).join(members) + random.choice(["}", " }"]))
     amounts = [reference.amount_of(reference.field_of({"position": 1, "extra": each}, "price")) for each in extras]
-    assert prices(extras) == [-1 if amount is None else amount * 10**6 for amount in amounts]
+    assert prices(extras, FineSum("price")) == [-1 if amount is None else amount * 10**9 for amount in amounts]
 
 
 @pytest.mark.parametrize(
@@ -242,7 +243,7 @@ def test_a_sum_goes_far_beyond_64_bits() -> None:
             assert counter.render("a", MINUTE) == msgspec.json.encode(figures(counter, "a", MINUTE))
         counter.load(counter.table())
     conversions = figures(counter, "a", MINUTE)["c"].types["conversion"]
-    assert (conversions.count, conversions.millionths) == (2**45, 2**45 * (10**15 - 1))
+    assert (conversions.count, conversions.billionths) == (2**45, 2**45 * (10**15 - 1) * 1000)
 
 
 def test_a_view_holds_10_000_keys_and_then_stops_growing() -> None:

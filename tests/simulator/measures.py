@@ -9,7 +9,7 @@ from unittest.mock import patch
 from kestrel.archive import overflow
 from kestrel.counting import tallies
 from kestrel.counting.decode import Router, partition_of
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, FineSum
 from kestrel.errors import KestrelError
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query
@@ -20,7 +20,8 @@ from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Sender, believ
 from tests.simulator.oracle import require
 from tests.simulator.process import call
 
-SUMS = {"impression": "price", "conversion": "price"}, {"click": "price"}, {"impression": "price", "click": "price"}
+FINE = FineSum("price")
+SUMS = {"impression": "price", "conversion": FINE}, {"click": "price"}, {"impression": FINE, "click": FINE}
 KNOWN = "id", "type", "advertiser", "campaign", "time", "user", "publisher"
 
 

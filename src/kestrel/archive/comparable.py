@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.series import Integers, Series, in_space
-from kestrel.counting.spaces import COUNT_NAMES, LIMB_BITS, Part, Space, split_space
+from kestrel.counting.spaces import COUNT_NAMES, FINE_UNITS, LIMB_BITS, Part, Space, split_space
 from kestrel.timeline.files import FileRef
 
 WIDTH = len(COUNT_NAMES) + 1
@@ -57,14 +57,15 @@ def comparable_tables(old: pa.Table, new: pa.Table) -> Iterator[pa.Table]:
 @lru_cache(maxsize=256)
 def _weights(space: Space, with_sum: bool = True) -> Integers:
     """They go by what the measures mean, so events that are all missing from a sum weigh the same as without it."""
-    first, second, valued, amount = (xxh3_64_intdigest(space.type.encode(), seed) | 1 for seed in range(4))
+    first, second, valued, fine = (xxh3_64_intdigest(space.type.encode(), seed) | 1 for seed in range(4))
     if space.type:
         first, second = (first, second) if space._replace(part=Part.COUNTED).event_measures else (0, 0)
-        valued, amount = (valued, amount) if with_sum else (0, 0)
+        valued, fine = (valued, fine) if with_sum else (0, 0)
+    amount = fine * FINE_UNITS
     weights = {
-        Part.BASIC: (first, second, valued, amount),
+        Part.BASIC: (first, second, valued, fine),
         Part.COUNTED: (first, second, 0, 0),
         Part.SUMMED: (first + valued, second, amount, amount << LIMB_BITS),
-        Part.RARE: (-valued, amount << 2 * LIMB_BITS, 0, 0),
+        Part.RARE: (-valued, amount << 2 * LIMB_BITS, fine, 0),
     }
     return np.array([each % 2**64 for each in weights[space.part]], np.uint64).view(np.int64)

@@ -48,7 +48,7 @@ async def _wait_for_quiet(api: Api, patience: float) -> None:
     while unfinished := await _unfinished(api):
         epoch = unfinished[0]
         if not epoch.get("note", "").startswith(NOTE) or time.time() > deadline:
-            raise Unavailable(f"epoch {epoch['epoch']} is {epoch['state']}; let it finish or cancel it, then run again")
+            raise Unavailable(f"epoch {epoch['epoch']} is {epoch['state']}; see `kestrel replay watch`, then run again")
         with suppress(Declined):
             await api.request("POST", f"/v1/epochs/{epoch['epoch']}/cancel")
         await asyncio.sleep(_POLL_S)

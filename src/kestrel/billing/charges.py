@@ -10,6 +10,7 @@ from kestrel.billing.books import Billable, Cause, Charge, Count, Epochs, Invoic
 from kestrel.billing.money import Price, TypePrice, add_up
 from kestrel.billing.tariff import Tariff
 from kestrel.billing.usage import NOTHING, Usage
+from kestrel.counting.epoch import Summed
 from kestrel.timeline.absences import outside
 
 Traffic = Sequence[tuple[int, Usage]]
@@ -19,7 +20,7 @@ Account = Sequence[tuple[Invoice, Charge]]
 LateEvents = Callable[[Period, int, Epochs], Mapping[str, int] | None]
 """By campaign, the events of a period that came after a position, without repeats. None if its records are gone, or
 if these epochs agree on duplicates, so that the counts say as much."""
-SumChanges = Callable[[str, Epochs, Epochs], Set[tuple[str | None, str | None]]]
+SumChanges = Callable[[str, Epochs, Epochs], Set[tuple[Summed | None, Summed | None]]]
 """For a type, and a period's earlier and later epochs: the old and new field, wherever its minutes sum another."""
 MayAdmit = Callable[[str, Epochs, Epochs], bool]
 """Whether an event of a type can be invalid under the first epochs of a period, and valid under the second."""

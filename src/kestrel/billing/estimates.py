@@ -3,11 +3,13 @@
 import dataclasses
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import Annotated
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
@@ -15,7 +17,7 @@ from kestrel.archive.series import Series
 from kestrel.archive.tally import count_parts
 from kestrel.billing import charges, ledger
 from kestrel.billing.books import Billable, View
-from kestrel.billing.money import RATES_KEY
+from kestrel.billing.money import EXACT_DIGITS, RATES_KEY, rounded
 from kestrel.billing.periods import read_parts
 from kestrel.billing.tariff import read_tariff
 from kestrel.billing.usage import NOTHING, Parts, TypeUsage, Usage
@@ -40,6 +42,8 @@ class Change(Struct):
     currency: str | None
     amount: str | None
     types: dict[str, TypeUsage] | UnsetType = UNSET
+    unrounded: Annotated[str | UnsetType, levels.Since(7, ignorable=True)] = UNSET
+    """The amount. A preview's total is rounded once, or many small changes would add up to nothing."""
 
     @classmethod
     def of(cls, advertiser: str, parts: Mapping[int, Billable], currency: str | None, amount: str | None) -> "Change":
@@ -107,9 +111,10 @@ def price_preview(
         for first, part in parts.items():
             by_currency[tariff.at(first).rates.currency][first] = part
         for currency, own in by_currency.items():
-            digits = tariff.at(min(own)).digits
-            if (lines := charges.price(own, tariff, digits)) or len(by_currency) == 1:
-                changes.append(Change.of(advertiser, own, currency, f"{charges.amount_of(lines, digits):f}"))
+            if (lines := charges.price(own, tariff, EXACT_DIGITS)) or len(by_currency) == 1:
+                amount = charges.amount_of(lines)
+                change = Change.of(advertiser, own, currency, f"{rounded(amount, tariff.at(min(own)).digits):f}")
+                changes.append(replace(change, unrounded=f"{amount:f}"))
     return changes
 
 

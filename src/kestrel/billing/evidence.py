@@ -32,8 +32,8 @@ from kestrel.billing.stored import decode
 from kestrel.billing.tariff import Tariff, read_tariff
 from kestrel.counting.columns import SCHEMA as EVENT
 from kestrel.counting.columns import Columns
-from kestrel.counting.epoch import Epoch, Exemption, Schedule
-from kestrel.counting.fields import NamedFields
+from kestrel.counting.epoch import Epoch, Exemption, Schedule, Summed
+from kestrel.counting.fields import NamedFields, sum_texts
 from kestrel.counting.schedule import piece_ranges
 from kestrel.errors import Damaged, NotFound
 from kestrel.limits import EVIDENCE_RECORDS
@@ -209,11 +209,10 @@ def _values(schedule: Schedule, minutes: Period, minute: NDArray[np.int64], reco
         for kind, field in piece.sums.items():
             some = np.flatnonzero((minute >= start) & (minute < end) & pc.equal(records["type"], kind).to_numpy())
             amounts[some] = _amounts(records.take(some), piece, field) if len(some) else 0
-    millionths = pa.array(amounts, mask=amounts < 0).cast(pa.decimal128(38, 0))
-    return millionths.view(pa.decimal128(38, 6)).cast(pa.string())
+    return sum_texts(pa.array(amounts, mask=amounts < 0))
 
 
-def _amounts(records: pa.Table, epoch: Epoch, field: str) -> NDArray[np.int64]:
+def _amounts(records: pa.Table, epoch: Epoch, field: Summed) -> NDArray[np.int64]:
     return NamedFields(Columns.from_arrow(records), epoch).amounts(field, np.ones(len(records), np.bool_))
 
 

@@ -11,7 +11,7 @@ from kestrel.archive.scan import Selection
 from kestrel.billing.books import Epochs, Period, View, epoch_key
 from kestrel.billing.charges import LateEvents
 from kestrel.billing.stored import decode
-from kestrel.counting.epoch import LISTS, Epoch, Schedule
+from kestrel.counting.epoch import LISTS, Epoch, Schedule, Summed
 from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.versions import duplicates_version
 from kestrel.errors import KestrelError
@@ -76,7 +76,7 @@ class EpochChanges:
 
         self._outlined, self._rules, self._pinned = {epoch.number: epoch for _, epoch in outline}, rules, pinned
 
-    def sums(self, name: str, earlier: Epochs, later: Epochs) -> set[tuple[str | None, str | None]]:
+    def sums(self, name: str, earlier: Epochs, later: Epochs) -> set[tuple[Summed | None, Summed | None]]:
         """An epoch that is neither scheduled nor pinned may have summed anything, so it gets a field of its own."""
 
         def find(number: int) -> Epoch:

@@ -19,6 +19,8 @@ from kestrel.serving.calendar import zone_named
 RATES_KEY = "rates"
 """Of the entry that opens an advertiser's books. It stays in the timeline, so the key tells who has rates."""
 PRICES = ("cpm", "cpc")
+EXACT_DIGITS = 21
+"""No amount has more places: a price has 12, and a sum 9."""
 
 _PRICE = re.compile(r"\d{1,15}(\.\d{1,12})?", re.ASCII)
 _EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
@@ -47,7 +49,11 @@ class Price(NamedTuple):
         for name, each, of_sum in self.types:
             used = usage.of_type(name)
             exact = _EXACT.fma(each, used.count, _EXACT.fma(of_sum, Decimal(used.sum or 0), exact))
-        return _EXACT.plus(exact.quantize(Decimal(1).scaleb(-digits), context=_EXACT))  # `plus` turns -0 into 0
+        return rounded(exact, digits)
+
+
+def rounded(amount: Decimal, digits: int) -> Decimal:
+    return _EXACT.plus(amount.quantize(Decimal(1).scaleb(-digits), context=_EXACT))  # `plus` turns -0 into 0
 
 
 class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -27,7 +27,7 @@ class Usage(Struct, frozen=True, array_like=True, gc=False):
         types = {
             name: TypeUsage(each.count, each.sum, each.missing)
             for name, each in (tally.types or {}).items()
-            if each.count or each.missing or each.millionths
+            if each.count or each.missing or each.billionths
         }
         return cls(tally.impressions, tally.clicks, types or None)
 

@@ -19,6 +19,7 @@ from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Request, segment
+from kestrel.counting.figures import billionths_of
 from kestrel.errors import Expired, Invalid, KestrelError
 from kestrel.serving.render import as_text
 from kestrel.settings import MINUTE_MS
@@ -26,7 +27,7 @@ from kestrel.times import parse_minute
 
 PAGE_S = 600.0
 _SUMMED_BY = ["campaign", "type", "cpm", "cpc"]
-_SUM_OF = "millionths in the sum of "
+_SUM_OF = "billionths in the sum of "
 
 Json = dict[str, Any]
 Write = Callable[[pa.Table], None]
@@ -106,10 +107,10 @@ class Sums:
                 self._priced[*key, Decimal(row["cpm"]), Decimal(row["cpc"])] += row["count_all"]
         if "value" in page.column_names:
             valid = page.select([*_SUMMED_BY, "value"]).filter(pc.equal(page["verdict"], "valid")).drop_null()
-            valid = valid.append_column("amount", valid["value"].cast(pa.decimal128(38, 6)))
+            valid = valid.append_column("amount", valid["value"].cast(pa.decimal128(38, 9)))
             for row in valid.group_by(_SUMMED_BY, use_threads=False).aggregate([("amount", "sum")]).to_pylist():
                 summed = row["campaign"], _SUM_OF + row["type"], Decimal(row["cpm"]), Decimal(row["cpc"])
-                self._priced[summed] += _millionths(f"{row['amount_sum']:f}")
+                self._priced[summed] += billionths_of(f"{row['amount_sum']:f}")
 
     def check(self, invoice: Json, period: str) -> None:
         if period == invoice["id"]:
@@ -121,7 +122,7 @@ class Sums:
         for line in billed:
             due.update({(line["campaign"], figure): count for figure, count in _counts_in(line).items()})
         for line in (line for line in priced if "cpm" in line):
-            sums = {_SUM_OF + name: _millionths(each.get("sum", "0")) for name, each in line.get("types", {}).items()}
+            sums = {_SUM_OF + name: billionths_of(each.get("sum", "0")) for name, each in line.get("types", {}).items()}
             for figure, count in (_counts_in(line) | sums).items():
                 due_at_price[line["campaign"], figure, Decimal(line["cpm"]), Decimal(line["cpc"])] += count
         for stated, found in (due, self._billed), (due_at_price, self._priced):
@@ -136,10 +137,6 @@ class Sums:
 def _counts_in(line: Json) -> dict[str, int]:
     types = {f"{name}s": each["count"] for name, each in line.get("types", {}).items()}
     return types | {"impressions": line["impressions"], "clicks": line["clicks"]}
-
-
-def _millionths(text: str) -> int:
-    return int(text.replace(".", ""))
 
 
 def _for_spreadsheets(column: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:

@@ -32,6 +32,7 @@ COMMANDS = {
     "breakdown": ("kestrel.cli.breakdown", "count events by publisher, address, user or advertiser"),
     "export": ("kestrel.cli.export", "write counts as CSV, JSON or Parquet"),
     "replay": ("kestrel.cli.replay", "recount history under new fraud rules"),
+    "measure": ("kestrel.cli.measure", "declare sums and views: add up a price, or count by other fields"),
     "audit": ("kestrel.cli.audit", "recount the raw log and compare it with the exact counts"),
     "invoice": ("kestrel.cli.invoice", "set rates; issue, list, show and verify invoices"),
     "backup": ("kestrel.cli.backup", "copy a running cluster into a folder, or update that copy"),

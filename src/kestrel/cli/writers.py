@@ -49,7 +49,7 @@ def _parquet(file: BinaryIO, columns: Columns) -> Iterator[Write]:
 
     kinds: dict[type, pa.DataType] = {str: pa.string(), int: pa.int64(), bool: pa.bool_()}
     plain = pa.schema((name, kinds.get(kind, pa.string())) for name, kind in columns.items())
-    kinds |= {datetime: pa.timestamp("ms", "UTC"), Decimal: pa.decimal128(38, 6)}
+    kinds |= {datetime: pa.timestamp("ms", "UTC"), Decimal: pa.decimal128(38, 9)}
     schema = pa.schema((name, kinds[kind]) for name, kind in columns.items())
     waiting: list[Row] = []
 

@@ -60,11 +60,14 @@ def read_members(extra: Text, names: Text, keys: int, /) -> tuple[bytes, bytes]:
     For the first `keys` names, a number must be an integer.
     """
 
-def read_amounts(text: Text, where: Mask, out: NDArray[np.int64], /) -> None:
-    """In millionths. -1 stands for a missing one."""
+def read_amounts(text: Text, places: int, where: Mask, out: NDArray[np.int64], /) -> None:
+    """In billionths, each rounded to so many places. -1 stands for a missing one."""
 
 def typed_measures(where: Mask, valid: Mask, amounts: NDArray[np.int64], bits: int, out: NDArray[np.int64], /) -> bool:
-    """Writes each record's measures of `Part.SUMMED`. Returns whether any amount is missing, or needs a third limb."""
+    """Writes each record's measures of `Part.SUMMED`. Returns whether any amount needs `Part.RARE` too."""
+
+def rare_measures(amounts: NDArray[np.int64], bits: int, needed: Mask, out: NDArray[np.int64], /) -> None:
+    """Writes each record's measures of `Part.RARE`, and whether any of them is above zero."""
 
 def view_keys(*fields: Text) -> tuple[bytes, bytes]:
     """The bounds and text of each record's key, a JSON array."""

@@ -73,7 +73,26 @@ class Exemption(Struct, frozen=True, array_like=True, forbid_unknown_fields=True
         return rule == self.rule and self.first <= position <= self.last and self.start <= minute < self.end
 
 
-Sums = dict[str, str]
+@levels.since(7)
+class FineSum(Struct, frozen=True, forbid_unknown_fields=True):
+    """The second version of a sum, which rounds each value to nine places."""
+
+    field: str
+
+
+Summed = str | FineSum
+"""A field's bare name is the first version of a sum, which rounds each value to six places."""
+
+
+def summed_field(summed: Summed) -> str:
+    return summed.field if isinstance(summed, FineSum) else summed
+
+
+def places_of(summed: Summed) -> int:
+    return 9 if isinstance(summed, FineSum) else 6
+
+
+Sums = dict[str, Summed]
 """By type of event, the field that is added up."""
 Views = dict[str, tuple[str, ...]]
 """By name, the fields that events are counted by."""

@@ -5,11 +5,12 @@ from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
 from kestrel.counting.columns import Columns
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, Summed, places_of, summed_field
 from kestrel.counting.text import INT64, Mask, Text
 from kestrel.counting.types import Types
 
@@ -25,7 +26,8 @@ class NamedFields:
         viewed = dict.fromkeys(field for fields in epoch.views.values() for field in fields)
         self._keys = {field: columns.text(field) for field in _COLUMNS if field in viewed}
         self._keys |= {"type": self.types.text} if "type" in viewed else {}
-        further, summed = [field for field in viewed if field not in self._keys], [*dict.fromkeys(epoch.sums.values())]
+        further = [field for field in viewed if field not in self._keys]
+        summed = [*dict.fromkeys(map(summed_field, epoch.sums.values()))]
         texts = []
         if names := (*further, *summed):
             bounds, data = _native.read_members(columns.text("extra"), _as_text(names), len(further))
@@ -33,16 +35,22 @@ class NamedFields:
         self._keys.update(zip(further, texts, strict=False))
         self._amounts = dict(zip(summed, texts[len(further) :], strict=True))
 
-    def amounts(self, field: str, where: Mask) -> NDArray[np.int64]:
-        """The values of a summed field, in millionths. -1 stands for a missing one. Records not selected have 0."""
+    def amounts(self, summed: Summed, where: Mask) -> NDArray[np.int64]:
+        """The values of a summed field, in billionths. -1 stands for a missing one. Records not selected have 0."""
         amounts = np.empty(len(where), INT64)
-        _native.read_amounts(self._amounts[field], where, amounts)
+        _native.read_amounts(self._amounts[summed_field(summed)], places_of(summed), where, amounts)
         return amounts
 
     def keys(self, fields: Iterable[str]) -> Text:
         """Each record's key in a view."""
         bounds, data = _native.view_keys(*map(self._keys.__getitem__, fields))
         return Text(data, bounds, 0, 1, len(self.types.numbers))
+
+
+def sum_texts(billionths: pa.Array) -> pa.Array:
+    """`figures.sum_text` of each whole number, none of them negative."""
+    digits = pc.ascii_lpad(billionths.cast(pa.string()), 10, "0")
+    return pc.replace_substring_regex(pc.binary_replace_slice(digits, -9, -9, "."), "0{1,3}$", "")
 
 
 @lru_cache(maxsize=16)

@@ -6,16 +6,25 @@ from typing import TypeVar
 
 from msgspec import UNSET, Struct, UnsetType
 
-from kestrel.counting.spaces import LIMB_BITS, Counts, Part, Space
+from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Counts, Part, Space
 
 Name = TypeVar("Name")
 
-_MILLION = 1_000_000
+_BILLION = 1_000_000_000
 _PLACES = {"impression": 0, "click": 1}
 
 
-def sum_text(millionths: int) -> str:
-    return "-" + sum_text(-millionths) if millionths < 0 else f"{millionths // _MILLION}.{millionths % _MILLION:06}"
+def sum_text(billionths: int) -> str:
+    """With six places, or up to nine if it needs them."""
+    if billionths < 0:
+        return "-" + sum_text(-billionths)
+    text = f"{billionths // _BILLION}.{billionths % _BILLION:09}"
+    return text[:-3] + text[-3:].rstrip("0")
+
+
+def billionths_of(text: str) -> int:
+    whole, _, fraction = text.partition(".")
+    return int(whole + fraction.ljust(9, "0"))
 
 
 class TypeTally(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -27,8 +36,8 @@ class TypeTally(Struct, frozen=True, omit_defaults=True, gc=False):
     missing: int | None = None
 
     @property
-    def millionths(self) -> int:
-        return int(self.sum.replace(".", "")) if self.sum else 0
+    def billionths(self) -> int:
+        return billionths_of(self.sum) if self.sum else 0
 
     @property
     def unsummed(self) -> int:
@@ -39,11 +48,11 @@ class TypeTally(Struct, frozen=True, omit_defaults=True, gc=False):
         count, invalid = self.count + sign * other.count, self.invalid + sign * other.invalid
         if self.sum is None and other.sum is None:
             return TypeTally(count, invalid)
-        total = sum_text(self.millionths + sign * other.millionths)
+        total = sum_text(self.billionths + sign * other.billionths)
         return TypeTally(count, invalid, total, self.unsummed + sign * other.unsummed)
 
     def __bool__(self) -> bool:
-        return bool(self.count or self.invalid or self.missing or self.millionths)
+        return bool(self.count or self.invalid or self.missing or self.billionths)
 
 
 NO_EVENTS, _EMPTY_SUM = TypeTally(0, 0), TypeTally(0, 0, sum_text(0), 0)
@@ -136,11 +145,11 @@ def _add_type(
         if not (count or invalid):
             continue
         if is_summed:
-            missing, high, _, _ = rare.get(name, (0, 0, 0, 0))
+            missing, high, fine, _ = rare.get(name, (0, 0, 0, 0))
             with_value = count - missing
             if place is not None:  # Only the basic counts have the events of the minutes that don't sum them.
                 count, invalid = basic[name][place::2]
-            total = sum_text(low + (middle << LIMB_BITS) + (high << 2 * LIMB_BITS))
+            total = sum_text((low + (middle << LIMB_BITS) + (high << 2 * LIMB_BITS)) * FINE_UNITS + fine)
             tally = TypeTally(count, invalid, total, count - with_value)
         else:
             tally = TypeTally(count, invalid)
@@ -155,6 +164,7 @@ def rows_of(tally: Tally, view: str) -> Iterator[tuple[Space, Counts]]:
         if each.sum is None:
             yield Space(view, name, Part.COUNTED), (each.count, each.invalid, 0, 0)
         else:
-            high, low = divmod(each.millionths, 1 << 2 * LIMB_BITS)
+            millionths, fine = divmod(each.billionths, FINE_UNITS)
+            high, low = divmod(millionths, 1 << 2 * LIMB_BITS)
             yield Space(view, name, Part.SUMMED), (each.count, each.invalid, low, 0)
-            yield Space(view, name, Part.RARE), (each.unsummed, high, 0, 0)
+            yield Space(view, name, Part.RARE), (each.unsummed, high, fine, 0)

@@ -15,7 +15,7 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.epoch import Epoch, Rules, Sums, places_of, summed_field
 
 Event = Mapping[str, Any]
 Window = tuple[str, str, int]
@@ -111,7 +111,7 @@ def measure(
     return figures
 
 
-def _figures(verdicts: list[tuple[Event, bool]], sums: Mapping[str, str]) -> dict[str, Any]:
+def _figures(verdicts: list[tuple[Event, bool]], sums: Sums) -> dict[str, Any]:
     events = Counter((event["type"], invalid) for event, invalid in verdicts)
     figures: dict[str, Any] = {f"{name}s": events[name, False] for name in _BUILT_IN}
     figures |= {f"invalid_{name}s": events[name, True] for name in _BUILT_IN}
@@ -119,9 +119,10 @@ def _figures(verdicts: list[tuple[Event, bool]], sums: Mapping[str, str]) -> dic
         own: dict[str, Any] = {"count": events[name, False], "invalid": events[name, True]}
         if name in sums:
             valid = [event for event, invalid in verdicts if event["type"] == name and not invalid]
-            amounts = [amount_of(field_of(event, sums[name])) for event in valid]
+            amounts = [amount_of(field_of(event, summed_field(sums[name])), places_of(sums[name])) for event in valid]
             with localcontext(prec=50):
-                own |= {"sum": f"{sum(filter(None, amounts), Decimal(0)):.6f}", "missing": amounts.count(None)}
+                total = f"{sum(filter(None, amounts), Decimal(0)):.9f}"
+            own |= {"sum": re.sub("0{1,3}$", "", total), "missing": amounts.count(None)}
         figures.setdefault("types", {})[name] = own
     return figures
 
@@ -146,13 +147,13 @@ def key_of(value: object) -> str | None:
     return value if type(value) is str and 1 <= len(value.encode()) <= 128 else None
 
 
-def amount_of(value: object) -> Decimal | None:
-    """A JSON number, or text that spells one, from 0 to below 10**9. It is rounded half to even to six places."""
+def amount_of(value: object, places: int = 9) -> Decimal | None:
+    """A JSON number, or text that spells one, from 0 to below 10**9. It is rounded half to even to those places."""
     if not (isinstance(value, str) and (number := _NUMBER.fullmatch(value))):
         return None
     exponent = max(-100_000, min(100_000, Decimal(number[2] or 0)))  # No event is long enough to make up for more.
     exact = Decimal(f"{number[1]}e{exponent}")
-    return exact.copy_abs().quantize(Decimal("0.000001"), ROUND_HALF_EVEN) if 0 <= exact < 10**9 else None
+    return exact.copy_abs().quantize(Decimal(10) ** -places, ROUND_HALF_EVEN) if 0 <= exact < 10**9 else None
 
 
 class Version1:

@@ -16,6 +16,8 @@ MARK = b"\xf8"
 
 LIMB_BITS = 17
 """An amount, in millionths, is cut into three limbs that are added up separately. So 64 bits hold 2**46 events."""
+FINE_UNITS = 1000
+"""Billionths in a millionth. What an amount has beyond its whole millionths is added up by itself, too."""
 
 VIEW_KEYS = 10_000
 OVERFLOW = ""
@@ -32,7 +34,7 @@ class Part(StrEnum):
     SUMMED = "s"
     """A type's valid and invalid events in a minute that sums it, and the two low limbs of the sum."""
     RARE = "r"
-    """What few summed events need: how many are missing their value, and the high limb."""
+    """What few summed events need: how many are missing their value, the high limb, and the further billionths."""
 
 
 class Space(NamedTuple):

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
-from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.epoch import Epoch, Schedule, Summed
 from kestrel.counting.rules import Definition
 from kestrel.counting.tallies import Kinds, Tallies
 from kestrel.counting.text import Mask
@@ -34,7 +34,7 @@ class _Terms(NamedTuple):
     """All that it takes of an epoch to measure a click that only the cap can still make invalid."""
 
     cap: int
-    summed: str | None
+    summed: Summed | None
     views: tuple[tuple[str, tuple[str, ...]], ...]
 
 

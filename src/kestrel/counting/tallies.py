@@ -408,8 +408,6 @@ def _typed_rows(
         amounts = np.zeros(len(where), INT64) if field is None else fields.amounts(field, valid)
         rows[name, Part.COUNTED if field is None else Part.SUMMED] = some, measures
         if _native.typed_measures(some, valid, amounts, LIMB_BITS, measures):
-            rare = np.zeros_like(measures)
-            rare[:, 0], amounts = amounts < 0, np.maximum(amounts, 0)
-            rare[:, 1] = amounts >> 2 * LIMB_BITS
-            rows[name, Part.RARE] = np.logical_or(rare[:, 0], rare[:, 1]), rare
+            rows[name, Part.RARE] = rare = np.empty_like(some), np.empty_like(measures)
+            _native.rare_measures(amounts, LIMB_BITS, *rare)
     return rows

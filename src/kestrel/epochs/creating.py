@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Iterable, Sequence
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -13,10 +14,10 @@ from kestrel import times
 from kestrel.cluster import changes
 from kestrel.cluster.issued import author_of
 from kestrel.counting.definition import check
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, summed_field
 from kestrel.counting.lists import without_lists
 from kestrel.counting.types import all_types
-from kestrel.epochs import lists, orders, repeats
+from kestrel.epochs import lists, orders, repeats, undo
 from kestrel.epochs.describing import all_orders, describe
 from kestrel.epochs.editing import Edited
 from kestrel.epochs.holding import require_lists
@@ -25,6 +26,7 @@ from kestrel.epochs.measures import check_measures
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rule_sets, rules_since
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import ASK_S, AskBeginnings, AskListlessSince, AskTime, with_open_minutes
+from kestrel.epochs.summed_fields import require_amounts
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
@@ -34,6 +36,8 @@ from kestrel.settings import MINUTE_MS
 from kestrel.slowpath.loss_api import require_archives
 
 ATTEMPTS = 50
+RETYPING_MINUTES = 10
+"""A first minute that an error suggests stays within retention for this long."""
 
 
 async def create(node: Host, request: Request) -> Response:
@@ -76,7 +80,7 @@ async def _rules_to_edit(new: NewEpoch, earlier: list[Order], history: Sequence[
 async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     new = edited.new
     history = await _admit(node, new, earlier)
-    order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit)
+    order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit, node.view.level)
     past = (await asyncio.to_thread(rule_sets, order, earlier)).values()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
         if epoch.rules.custom or epoch.plugin:
@@ -85,7 +89,28 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
         await asyncio.to_thread(check, epoch)
     if order.replay_from is not None and order.activated:
         await require_archives(node.leaders, order.replay_from)
+    if new.undo is not None and new.start is None:
+        _require_whole_undo(node, new.undo, earlier, history)
+    if new.undo is None and not new.new_fields:
+        old, asked = (_summed_fields(each.epoch) for each in (in_force_among(earlier), order))
+        await require_amounts(node, dict(asked - old), new.start)
     return order
+
+
+def _summed_fields(epoch: Epoch) -> set[tuple[str, str]]:
+    return {(kind, summed_field(each)) for kind, each in epoch.sums.items()}
+
+
+def _require_whole_undo(node: Host, number: int, earlier: list[Order], history: Sequence[Beginnings]) -> None:
+    activated = [order for order in earlier if order.activated]
+    if any(undo.first_governed(activated, known, number) < known.counted_until for known in history):
+        floor = max(known.floor for known in history)
+        aged = (times.now_ms() - changes.in_force(node.view).retention_ms) // MINUTE_MS
+        raise Conflict(
+            f"epoch {number} can't be undone in full: the raw events before {times.format_minute(floor)} have expired, "
+            "so the counts and invoices of those minutes would keep its rules. To undo it for the rest, give "
+            f"replay_from (--from {times.format_minute(max(floor, aged + RETYPING_MINUTES))})"
+        )
 
 
 def _other_code(epoch: Epoch, past: Iterable[Epoch]) -> list[Epoch]:
@@ -141,6 +166,15 @@ async def _require_ended(node: Host, some: list[Order]) -> None:
     for each in await describe(node, [order for order in some if not order.ended]):
         if each["state"] not in ("active", "cancelled"):
             raise Conflict(
-                f"epoch {each['epoch']} is {each['state']}; let it finish, or cancel it. "
+                f"epoch {each['epoch']} is {each['state']}; {_way_to_end(each)}. "
                 "Only an epoch without replay_from is taken meanwhile"
             )
+
+
+def _way_to_end(epoch: dict[str, Any]) -> str:
+    """Only an activated epoch ends by itself."""
+    go_on = f"`kestrel replay {'resume' if epoch['state'] == 'paused' else 'watch'} {epoch['epoch']}`"
+    if epoch["activated"]:
+        return f"it is activated, and {go_on} sees it to its end"
+    cancel = f"`kestrel replay cancel {epoch['epoch']}`"
+    return f"it stays unfinished until you decide: {go_on} shows its preview and activates it, and {cancel} drops it"

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from kestrel import times
 from kestrel.cluster.view import ClusterView
-from kestrel.counting.epoch import LISTS, Epoch
+from kestrel.counting.epoch import LISTS, Epoch, places_of, summed_field
 from kestrel.counting.lists import rules_of
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
@@ -127,7 +127,8 @@ def describe_rules(order: Order, epoch: Epoch) -> dict[str, Any]:
         "custom_json": custom,
         "list_sizes": {rule: size for rule in LISTS if (size := len(getattr(rules, rule)))},
         "definition": epoch.definition,
-        "sums": epoch.sums,
+        "sums": {kind: summed_field(each) for kind, each in epoch.sums.items()},
+        "sum_places": {kind: places_of(each) for kind, each in epoch.sums.items()},
         "views": epoch.views,
     }
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from kestrel.counting.epoch import LISTS, Epoch
+from kestrel.counting.epoch import LISTS, Epoch, summed_field
 from kestrel.epochs import orders, undo
 from kestrel.epochs.describing import ASK_TIMEOUT_S, all_orders
 from kestrel.epochs.edits import BlockList
@@ -104,7 +104,7 @@ def _differences(old: Epoch, new: Epoch) -> Iterator[tuple[str, str, str]]:
 def _settings(epoch: Epoch) -> dict[str, str]:
     settings = {f"custom rule {name}": value for name, value in epoch.rules.custom.items()}
     settings["definition"] = epoch.definition
-    settings |= {f"sum of {name}": field for name, field in epoch.sums.items()}
+    settings |= {f"sum of {name}": summed_field(each) for name, each in epoch.sums.items()}
     settings |= {f"view {name}": fields for name, fields in epoch.views.items()}
     if epoch.rules.max_clicks_per_user is not None:
         settings["max_clicks_per_user"] = epoch.rules.max_clicks_per_user

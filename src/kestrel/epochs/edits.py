@@ -6,7 +6,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from kestrel.counting.epoch import Epoch, StoredList, Sums, Views
+from kestrel.counting.epoch import Epoch, FineSum, StoredList, Summed, Sums, Views, summed_field
 
 T = TypeVar("T")
 
@@ -42,9 +42,15 @@ class Edit(Struct, frozen=True):
     views: Views | None = None
     whole: Epoch | None = None
     """Rules and a definition that replace each minute's. Only its sums and views then stay its own."""
-    edit_sums: dict[str, str | None] = {}
+    edit_sums: dict[str, Summed | None] = {}
     edit_views: dict[str, tuple[str, ...] | None] = {}
     """Each sets one by its name, or ends it with None."""
+
+    def with_fine_sums(self) -> "Edit":
+        """The sums that it names get the second version. Those that it leaves alone keep theirs."""
+        sums = self.sums and {kind: FineSum(summed_field(each)) for kind, each in self.sums.items()}
+        edits = {kind: None if each is None else FineSum(summed_field(each)) for kind, each in self.edit_sums.items()}
+        return replace(self, sums=sums, edit_sums=edits)
 
     def measured(self, epoch: Epoch, kept: Epoch) -> Epoch:
         """With the sums and the views of `kept`, as this changes them."""

@@ -12,6 +12,7 @@ from typing import NoReturn, TypeVar
 from msgspec import Struct
 
 from kestrel.cluster.records import SHARED
+from kestrel.counting.epoch import summed_field
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
 from kestrel.errors import KestrelError, Unavailable
@@ -117,8 +118,8 @@ async def _fields(node: Host) -> Fields:
     """Of all orders, since an imported event may fall under any epoch."""
     sums, views = defaultdict[str, set[str]](set), set[str]()
     for count, order in enumerate(orders.after(node.view, 1), 1):
-        for kind, field in order.epoch.sums.items():
-            sums[field].add(kind)
+        for kind, summed in order.epoch.sums.items():
+            sums[summed_field(summed)].add(kind)
         views.update(*order.epoch.views.values())
         if count % orders.AT_ONCE == 0:
             await asyncio.sleep(0)

@@ -4,7 +4,8 @@ import re
 from collections.abc import Sequence
 
 from kestrel import limits
-from kestrel.counting.epoch import Epoch, Sums, Views
+from kestrel.counting.epoch import Epoch, Sums, Views, summed_field
+from kestrel.counting.personal import is_personal
 from kestrel.counting.text import utf8
 from kestrel.epochs.edits import Edit
 from kestrel.errors import Invalid
@@ -12,20 +13,21 @@ from kestrel.errors import Invalid
 MOST_VIEWS, VIEW_FIELDS = 8, 3
 
 _VIEW_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,31}")
-_NOT_IN_VIEWS = ("id", "time", "user", "ip", "user_agent")
-_NOT_SUMMED = (*_NOT_IN_VIEWS, "type", "advertiser", "campaign", "publisher", "server")
+_NOT_SUMMED = ("type", "advertiser", "campaign", "publisher", "server")
 
 
 def check_measures(sums: Sums, views: Views, types: Sequence[str]) -> None:
     """`types` are all those of the cluster."""
-    for name, field in sums.items():
+    for name, summed in sums.items():
         if name not in types:
             raise Invalid(
                 f"the sums name the type {name[:64]!r}, and this cluster has only {', '.join(types)}; "
                 "add it first with `kestrel cluster set --add-type`"
             )
-        _check_field(field, f"the sum of {name}")
-        if field in _NOT_SUMMED:
+        _check_field(field := summed_field(summed), f"the sum of {name}")
+        if "," in field:
+            raise Invalid(f"the sum of {name} names {field!r}, but a type sums only one field; leave out the comma")
+        if field in _NOT_SUMMED or is_personal(field):
             raise Invalid(f"the sum of {name} can't be of {field}, which holds no amount; name a field such as price")
     for name, fields in views.items():
         _check_view(name, fields)
@@ -48,7 +50,7 @@ def _check_view(name: str, fields: Sequence[str]) -> None:
         raise Invalid(f"the view {name} has {len(fields):,} fields; give it 1 to {VIEW_FIELDS}")
     for field in fields:
         _check_field(field, f"the view {name}")
-        if field in _NOT_IN_VIEWS:
+        if is_personal(field):
             raise Invalid(
                 f"the view {name} can't count by {field}, which would show advertisers single events or people"
             )

@@ -40,16 +40,19 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     remove: dict[str, list[str]] = {}
     replace: dict[str, list[str]] = {}
     """By rule, a whole list. The other rules stay."""
-    sums: Sums | None = None
+    sums: dict[str, str] | None = None
     views: Views | None = None
     """By default, new windows keep the sums and the views in force, and replayed minutes their own."""
     edit_sums: dict[str, str | None] = {}
     edit_views: dict[str, tuple[str, ...] | None] = {}
     """Each sets one by its name, or ends it with null. The others stay, also in each replayed minute."""
+    new_fields: bool = False
+    """Takes a sum although recent events lack its field."""
 
     @property
     def measures(self) -> Edit:
-        return Edit(sums=self.sums, views=self.views, edit_sums=self.edit_sums, edit_views=self.edit_views)
+        sums = None if self.sums is None else Sums(self.sums)
+        return Edit(sums=sums, views=self.views, edit_sums={**self.edit_sums}, edit_views=self.edit_views)
 
     @property
     def start(self) -> int | None:
@@ -121,6 +124,7 @@ def draft(
     history: Sequence[Beginnings],
     asked: Epoch | None = None,
     edit: Edit | None = None,
+    level: int = 7,
 ) -> Order:
     """`earlier` is every order so far, and `history` has an item for each partition if the order `needs_history`.
 
@@ -134,7 +138,10 @@ def draft(
         )
     asked = asked or (in_force if new.rules is None else Epoch(0, new.rules))
     definition = in_force.definition if new.definition is None else new.definition
-    epoch = new.measures.measured(Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force)
+    measures = new.measures
+    if level >= 7:
+        measures, edit = measures.with_fine_sums(), edit and edit.with_fine_sums()
+    epoch = measures.measured(Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force)
     order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
     order = replace(order, keeps_rules=False)
     found: dict[Source, Epoch] = {}
@@ -146,7 +153,7 @@ def draft(
         if edit is None:
             if new.rules is None:
                 _require_one_rule_set(found, in_force)
-            edit = _keeping_measures(epoch, new, found.values())
+            edit = _keeping_measures(epoch, measures, found.values())
         order = replace(order, keeps_rules=new.rules is None or edit is not None)
         if edit is not None and any(len(each.sources) > 1 for each in past):
             order = replace(order, edit=edit, past=tuple(each.edited_by(number) for each in past))
@@ -155,11 +162,11 @@ def draft(
     return order
 
 
-def _keeping_measures(epoch: Epoch, new: NewEpoch, past: Iterable[Epoch]) -> Edit | None:
+def _keeping_measures(epoch: Epoch, measures: Edit, past: Iterable[Epoch]) -> Edit | None:
     """For an order with one set of rules. None if that leaves all its minutes with the same sums and views, too."""
-    if all(new.measures.measured(epoch, each) == epoch for each in past):
+    if all(measures.measured(epoch, each) == epoch for each in past):
         return None
-    return replace(new.measures, whole=Epoch(0, epoch.rules, epoch.definition, lists=epoch.lists))
+    return replace(measures, whole=Epoch(0, epoch.rules, epoch.definition, lists=epoch.lists))
 
 
 def in_force_among(everything: Sequence[Order]) -> Order:

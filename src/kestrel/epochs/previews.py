@@ -9,12 +9,12 @@ from collections.abc import Callable
 from decimal import Decimal
 from functools import partial
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from kestrel.billing.books import View
 from kestrel.billing.estimates import Change, Unfinished, price_preview, price_unfinished
-from kestrel.billing.money import add_up
+from kestrel.billing.money import add_up, rounded
 from kestrel.billing.usage import NOTHING
 from kestrel.counting.caught import Caught, by_type
 from kestrel.counting.epoch import Epoch
@@ -74,19 +74,21 @@ async def _get(node: Host, request: Request) -> Response:
 
 def _describe_changes(changes: list[Change]) -> dict[str, object]:
     changes.sort(key=lambda change: (-abs(Decimal(change.amount or 0)), -abs(change.impressions) - abs(change.clicks)))
-    amounts = defaultdict(list)
+    amounts, digits = defaultdict(list), dict[str, int]()
     for change in changes:
         if change.currency and change.amount:
-            amounts[change.currency].append(Decimal(change.amount))
+            amounts[change.currency].append(Decimal(change.unrounded or change.amount))
+            digits[change.currency] = len(change.amount.partition(".")[2])
     usage = sum((change.usage for change in changes), NOTHING)
     total = {
         "impressions": usage.impressions,
         "clicks": usage.clicks,
         **({"types": usage.types} if usage.types else {}),
-        "money": {currency: str(add_up(each)) for currency, each in amounts.items()},
+        "money": {currency: f"{rounded(add_up(each), digits[currency]):f}" for currency, each in amounts.items()},
     }
     affected = len({change.advertiser for change in changes})
-    return {"total": total, "advertisers_affected": affected, "advertisers": changes[:MOST_AFFECTED]}
+    listed = [replace(change, unrounded=UNSET) for change in changes[:MOST_AFFECTED]]
+    return {"total": total, "advertisers_affected": affected, "advertisers": listed}
 
 
 def _describe_catches(catches: Catches, has_history: bool) -> dict[str, object]:

@@ -264,7 +264,16 @@ async def _beginnings(node: Host, request: AskBeginnings) -> Beginnings:
     partition = await confirmed(node, request.partition)
     if owed := await ReplayFollower().owed_catch_up(node, partition):  # It will move that epoch's beginning.
         raise Unavailable(f"epoch {owed.epoch.number} has yet to recount the windows that closed during its activation")
-    return Beginnings(partition.timeline.floor, partition.timeline.beginnings(), partition.timeline.enforced)
+    timeline = partition.timeline
+    return Beginnings(timeline.floor, timeline.beginnings(), timeline.enforced, _expired_counts_end(timeline))
+
+
+def _expired_counts_end(timeline: Timeline) -> int:
+    """Where the last counts end that have outlasted their raw records, or may have done so in the books."""
+    if not timeline.counts_outlast:
+        return 0
+    filed = timeline.kept if timeline.books else 0
+    return max([filed, *(end for _, end in timeline.counted_ranges(timeline.kept, timeline.floor))])
 
 
 async def _exemptions(node: Host, request: AskExemptions) -> list[Exemption]:

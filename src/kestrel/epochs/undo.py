@@ -1,9 +1,11 @@
 """Which rules each minute of a partition had before some epoch. Pure."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.epochs.orders import Order, Past
 from kestrel.errors import Conflict
 from kestrel.settings import END_OF_TIME
@@ -15,12 +17,19 @@ class Beginnings(Struct):
     """By epoch. One that was wholly replaced before this was recorded is missing."""
     enforced: dict[int, int] = {}
     """By epoch, where it took over the open windows. A replay doesn't move that."""
+    counted_until: Annotated[int, levels.Since(7, ignorable=True)] = 0
+    """Where the last counts end that readers or invoices still need, and whose raw records have expired."""
 
 
 def reach(activated: Sequence[Order], known: Beginnings, number: int) -> int:
+    """`first_governed`, but not below the floor."""
+    return max(known.floor, first_governed(activated, known, number))
+
+
+def first_governed(activated: Sequence[Order], known: Beginnings, number: int) -> int:
     """The first minute that the epochs from `number` on have governed."""
     starts = (_first_minute(order, known) for order in activated if order.epoch.number >= number)
-    return max(known.floor, min((start for start in starts if start is not None), default=0))
+    return min((start for start in starts if start is not None), default=0)
 
 
 def before(activated: Sequence[Order], known: Beginnings, partition: int, number: int, start: int) -> Past:

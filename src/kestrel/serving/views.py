@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.figures import Tally
+from kestrel.counting.personal import is_personal
 from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.spaces import OVERFLOW, Space
 from kestrel.errors import Conflict, Invalid
@@ -61,6 +62,11 @@ def check_view(timeline: Timeline, view: str, campaign: str | None, start: int, 
         raise Conflict(
             f"some minutes of this range lack the view {view!r}, or define it differently. {_readable(timeline, view)}"
         )
+    if personal := next(filter(is_personal, fields), None):  # Stored orders may have such views.
+        raise Conflict(
+            f"the view {view!r} counts by {personal}, which would show single events or people, so it can't be read; "
+            f"an admin removes it with `kestrel measure --view {view}= --from TIME`"
+        )
     if campaign is not None and "campaign" not in fields:
         raise Invalid(f"the view {view!r} counts by {', '.join(fields)}, so it can't be narrowed to a campaign")
     return fields
@@ -73,7 +79,7 @@ def _readable(timeline: Timeline, view: str) -> str:
         for each in known
         if each.view == view
     ]
-    advice = f"`kestrel replay --view {view}=FIELDS --from TIME`"
+    advice = f"`kestrel measure --view {view}=FIELDS --from TIME`"
     if not ranges:
         others = ", ".join([*dict.fromkeys(each.view for each in known)][-_NAMED_VIEWS:])
         return f"No minute has it{others and f', though some have {others}'}; an admin adds it with {advice}"

@@ -91,7 +91,7 @@ class Campaigns:
         if space == CAMPAIGNS:
             return own
         parts = []
-        for first in (0, 2) if space.part == Part.SUMMED else (0,):
+        for first in (0,) if space.part == Part.COUNTED else (0, 2):
             prefix = _PAIR + bytes([self.pairs.setdefault((space, first), len(self.pairs))])
             numbers = self.numbers([*map(prefix.__add__, keys)])
             parts.append(Entries(numbers.take(key), minute, measures[first], measures[first + 1], events * (not first)))

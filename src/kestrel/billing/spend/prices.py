@@ -23,7 +23,7 @@ from kestrel.settings import DAY_MINUTES
 
 _PRICE = pa.decimal256(27, 12)
 _FREE = pa.scalar(0, _PRICE)
-AMOUNT = pa.decimal256(63, 18)
+AMOUNT = pa.decimal256(66, 21)
 _SHIFT = 32
 """Two numbers make one key: the first goes above this many bits."""
 

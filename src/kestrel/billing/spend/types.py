@@ -7,9 +7,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.billing.spend.campaigns import Numbers
-from kestrel.counting.spaces import LIMB_BITS, Part, Space
+from kestrel.counting.fields import sum_texts
+from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Part, Space
 
-COUNT, _MILLIONTHS, _SUM = pa.decimal256(19, 0), pa.decimal256(32, 0), pa.decimal256(32, 6)
+COUNT, _BILLIONTHS, _SUM = pa.decimal256(19, 0), pa.decimal256(35, 0), pa.decimal256(35, 9)
 
 Pairs = dict[tuple[Space, int], Numbers]
 """As in `Campaigns.pairs`: the two measures of each line."""
@@ -25,6 +26,7 @@ class TypeLines(NamedTuple):
     low: Numbers
     middle: Numbers
     high: Numbers
+    fine: Numbers
 
     @classmethod
     def of(cls, name: str, pairs: Pairs, basic: Numbers | None, lines: int) -> "TypeLines":
@@ -35,20 +37,22 @@ class TypeLines(NamedTuple):
 
         summed, (low, middle), (missing, high) = pair(Part.SUMMED)[0], pair(Part.SUMMED, 2), pair(Part.RARE)
         valid = summed + pair(Part.COUNTED)[0] if basic is None else basic
-        return cls(valid, summed - missing, summed, low, middle, high)
+        return cls(valid, summed - missing, summed, low, middle, high, pair(Part.RARE, 2)[0])
 
     @property
     def sum(self) -> pa.Array:
-        total = pa.array(self.high).cast(_MILLIONTHS)
-        for limb in self.middle, self.low:
-            shifted = pc.multiply(total, pa.scalar(1 << LIMB_BITS, COUNT))
-            total = pc.add(shifted, pa.array(limb).cast(COUNT)).cast(_MILLIONTHS)
+        total = pa.array(self.high).cast(_BILLIONTHS)
+        for base, limb in (1 << LIMB_BITS, self.middle), (1 << LIMB_BITS, self.low), (FINE_UNITS, self.fine):
+            shifted = pc.multiply(total, pa.scalar(base, COUNT))
+            total = pc.add(shifted, pa.array(limb).cast(COUNT)).cast(_BILLIONTHS)
         return total.view(_SUM)
 
     def as_json(self, name: str, is_added: bool) -> pa.Array:
         """Each row's member of `types`, after a comma, or else nothing."""
         missing, has_sum = digits(self.valid - self.with_value), self.summed > 0
-        total = pc.if_else(has_sum, join(',"sum":"', self.sum.cast(pa.string()), '","missing":', missing), "")
+        total = pc.if_else(
+            has_sum, join(',"sum":"', sum_texts(self.sum.view(_BILLIONTHS)), '","missing":', missing), ""
+        )
         member = join(f',"{name}":{{"count":', digits(self.valid), total, "}")
         return pc.if_else((self.valid > 0) & (has_sum | is_added), member, "")
 

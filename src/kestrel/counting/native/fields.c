@@ -9,9 +9,10 @@
 #define TOO_MUCH "a text column must be under 2 GiB; use smaller batches"
 #define KEY_BYTES 128
 #define NESTING 1000
-#define PLACES 6
-/* An amount has this many digits at most, in millionths and before it is rounded. */
-#define DIGITS 15
+/* An amount has this many digits at most before the point, and after it once it is rounded. */
+#define WHOLE_DIGITS 9
+#define PLACES 9
+#define FINE_UNITS 1000
 #define MISSING (-1)
 
 static inline const uint8_t *end_of(const Text *text) { return text->data.at + text->data.size; }
@@ -109,22 +110,24 @@ PyObject *read_members(PyObject *module, PyObject *args) {
     return Py_BuildValue("ON", bounds, buffer_to_bytes(&data));
 }
 
-/* `millionths` of digits that need no rounding, and MISSING for any other text. */
-static inline int64_t plain_millionths(Slice text) {
-    static const int64_t SCALES[PLACES + 1] = {1000000, 100000, 10000, 1000, 100, 10, 1};
+/* By number of places, the billionths in one unit of the last. */
+static const int64_t SCALES[PLACES + 1] = {1000000000, 100000000, 10000000, 1000000, 100000, 10000, 1000, 100, 10, 1};
+
+/* `billionths` of digits that need no rounding, and MISSING for any other text. */
+static inline int64_t plain_billionths(Slice text, size_t most_places) {
     size_t point = text.size;
-    int64_t amount = 0;
+    uint64_t amount = 0;
     for (size_t at = 0; at < text.size; at++)
-        if (is_digit(text.at[at]) && at <= DIGITS) amount = 10 * amount + (text.at[at] - '0');
+        if (is_digit(text.at[at]) && at <= WHOLE_DIGITS + PLACES) amount = 10 * amount + (text.at[at] - '0');
         else if (text.at[at] == '.' && point == text.size && at + 1 < text.size) point = at;
         else return MISSING;
     size_t places = text.size - Py_MIN(point + 1, text.size);
-    bool is_plain = point && point <= DIGITS - PLACES && places <= PLACES && (point == 1 || *text.at != '0');
-    return is_plain ? amount * SCALES[places] : MISSING;
+    bool is_plain = point && point <= WHOLE_DIGITS && places <= most_places && (point == 1 || *text.at != '0');
+    return is_plain ? (int64_t)amount * SCALES[places] : MISSING;
 }
 
-/* A JSON number from 0 to below 10^9, in millionths, rounded half to even. */
-static int64_t millionths(Slice text) {
+/* A JSON number from 0 to below 10^9, in billionths, rounded half to even to so many places. */
+static int64_t billionths(Slice text, int places) {
     Json json = json_of(text.at, text.at + text.size);
     JsonValue number;
     if (!text.size || !(is_digit(*text.at) || *text.at == '-')) return MISSING;
@@ -138,33 +141,36 @@ static int64_t millionths(Slice text) {
         if (is_digit(*at)) exponent = Py_MIN(10 * exponent + (*at - '0'), INT32_MAX);
     if (end < json.end && end[1] == '-') exponent = -exponent;
 
-    /* How many of the digits still to come lie before the point, in millionths. */
-    int64_t whole = json_skip_digits(first, end) - first + exponent + PLACES, amount = 0;
+    /* How many of the digits still to come lie within those places. */
+    int64_t whole = json_skip_digits(first, end) - first + exponent + places, amount = 0;
     int tenths = 0;
     bool beyond = false;
     for (const uint8_t *at = first; at < end; at++) {
         if (*at == '.') continue;
         int digit = *at - '0';
-        if (digit && (negative || whole > DIGITS)) return MISSING;
+        if (digit && (negative || whole > WHOLE_DIGITS + places)) return MISSING;
         if (whole > 0) amount = 10 * amount + digit;
         else if (whole == 0) tenths = digit;
         else beyond |= digit;
         whole--;
     }
     for (; amount && whole > 0; whole--) amount *= 10;
-    return amount + (tenths > 5 || (tenths == 5 && (beyond || amount % 2)));
+    return (amount + (tenths > 5 || (tenths == 5 && (beyond || amount % 2)))) * SCALES[places];
 }
 
 PyObject *read_amounts(PyObject *module, PyObject *args) {
     PyObject *source, *selected, *output;
-    if (!PyArg_ParseTuple(args, "OOO", &source, &selected, &output)) return NULL;
+    unsigned char places;
+    if (!PyArg_ParseTuple(args, "ObOO", &source, &places, &selected, &output)) return NULL;
+    if (places > PLACES) return PyErr_Format(PyExc_ValueError, "an amount has at most %d places", PLACES);
     SCOPED_VIEWS(views);
     Text text = view_text(&views, source);
     const uint8_t *where = view_array(&views, selected, text.records);
     int64_t *amounts = view_output(&views, output, text.records * sizeof *amounts);
     if (views.failed) return NULL;
     for (size_t i = 0; i < text.records; i++)
-        if ((amounts[i] = where[i] ? plain_millionths(text_at(&text, i)) : 0) < 0) amounts[i] = millionths(text_at(&text, i));
+        if ((amounts[i] = where[i] ? plain_billionths(text_at(&text, i), places) : 0) < 0)
+            amounts[i] = billionths(text_at(&text, i), places);
     Py_RETURN_NONE;
 }
 
@@ -177,15 +183,35 @@ PyObject *typed_measures(PyObject *module, PyObject *args) {
     Slice where = view_bytes(&views, selected);
     const uint8_t *valid = view_array(&views, passed, where.size);
     const int64_t *amounts = view_array(&views, values, where.size * sizeof *amounts);
-    int64_t(*rows)[4] = view_output(&views, output, where.size * sizeof *rows), limb = (1ll << bits) - 1, all = 0;
+    int64_t(*rows)[4] = view_output(&views, output, where.size * sizeof *rows), limb = (1ll << bits) - 1;
+    uint64_t all = 0, rare = 0;
     if (views.failed) return NULL;
     for (size_t i = 0; i < where.size; i++) {
-        int64_t amount = Py_MAX(amounts[i], 0);
+        uint64_t amount = (uint64_t)Py_MAX(amounts[i], 0) / FINE_UNITS;
         rows[i][0] = valid[i] != 0, rows[i][1] = (where.at[i] != 0) & !valid[i];
         rows[i][2] = amount & limb, rows[i][3] = amount >> bits & limb;
-        all |= amounts[i];
+        all |= amount, rare |= (uint64_t)amounts[i] - amount * FINE_UNITS;
     }
-    return PyBool_FromLong(all >> 2 * bits != 0);
+    return PyBool_FromLong(rare || all >> 2 * bits);
+}
+
+PyObject *rare_measures(PyObject *module, PyObject *args) {
+    PyObject *values, *marks, *output;
+    unsigned char bits;
+    if (!PyArg_ParseTuple(args, "ObOO", &values, &bits, &marks, &output)) return NULL;
+    if (bits >= 32) return PyErr_Format(PyExc_ValueError, "a limb must have under 32 bits");
+    SCOPED_VIEWS(views);
+    size_t count = view_bytes(&views, marks).size;
+    const int64_t *amounts = view_array(&views, values, count * sizeof *amounts);
+    uint8_t *needed = view_output(&views, marks, count);
+    int64_t(*rows)[4] = view_output(&views, output, count * sizeof *rows);
+    if (views.failed) return NULL;
+    for (size_t i = 0; i < count; i++) {
+        uint64_t amount = (uint64_t)Py_MAX(amounts[i], 0);
+        rows[i][0] = amounts[i] < 0, rows[i][1] = amount / FINE_UNITS >> 2 * bits, rows[i][2] = amount % FINE_UNITS;
+        rows[i][3] = 0, needed[i] = rows[i][0] || rows[i][1] || rows[i][2];
+    }
+    Py_RETURN_NONE;
 }
 
 PyObject *view_keys(PyObject *module, PyObject *args) {

@@ -9,6 +9,7 @@ static PyMethodDef functions[] = {
     METHOD("member", text_member, METH_VARARGS),
     METHOD("split", text_split, METH_VARARGS),
     METHOD("read_members", read_members, METH_VARARGS),
+    METHOD("rare_measures", rare_measures, METH_VARARGS),
     METHOD("read_amounts", read_amounts, METH_VARARGS),
     METHOD("typed_measures", typed_measures, METH_VARARGS),
     METHOD("view_keys", view_keys, METH_VARARGS),

@@ -27,6 +27,7 @@ PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
 PyObject *text_split(PyObject *module, PyObject *args);
 PyObject *read_members(PyObject *module, PyObject *args);
+PyObject *rare_measures(PyObject *module, PyObject *args);
 PyObject *read_amounts(PyObject *module, PyObject *args);
 PyObject *typed_measures(PyObject *module, PyObject *args);
 PyObject *view_keys(PyObject *module, PyObject *args);

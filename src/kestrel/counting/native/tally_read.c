@@ -7,7 +7,8 @@
 /* Readers come to a sheet with cold caches, so they fetch this many cells at once, and then their names. */
 #define BLOCK 32
 #define LIMB_BITS 17
-#define MILLION 1000000
+#define FINE_UNITS 1000
+#define BILLION 1000000000
 
 typedef struct {
     const uint32_t *numbers;
@@ -132,9 +133,11 @@ static uint8_t *write_types(uint8_t *out, const Types *types, const Sheet *sheet
             const Cell *rare = type->rare ? sheet_find(type->rare, key) : NULL;
             unsigned __int128 sum = rare ? sheet_count(type->rare, rare, 1) : 0;
             for (size_t limb = 3; limb >= 2; limb--) sum = (sum << LIMB_BITS) + row[limb];
-            uint8_t *point = write_count(out, SLICE(",\"sum\":\""), (uint64_t)(sum / MILLION));
-            /* The point takes the place of the million's 1, and the zeros after it stay. */
-            out = write_count(point, SLICE(""), MILLION + (uint64_t)(sum % MILLION)), *point = '.';
+            sum = sum * FINE_UNITS + (rare ? sheet_count(type->rare, rare, 2) : 0);
+            uint8_t *point = write_count(out, SLICE(",\"sum\":\""), (uint64_t)(sum / BILLION));
+            /* The point takes the place of the billion's 1, and the zeros after it stay. Six places are always shown. */
+            out = write_count(point, SLICE(""), BILLION + (uint64_t)(sum % BILLION)), *point = '.';
+            while (out > point + 7 && out[-1] == '0') out--;
             out = write_count(out, SLICE("\",\"missing\":"), rare ? sheet_count(type->rare, rare, 0) : 0);
         }
         *out++ = '}';

@@ -13,10 +13,16 @@ export const noEvents = () => ({
   invalid: 0,
   valued: 0,
   summed: 0,
-  millionths: 0n,
+  billionths: 0n,
   spend: 0,
   otherSpend: {},
 });
+
+/** A sum has six to nine places. */
+function billionthsOf(sum) {
+  const [whole, fraction] = sum.split(".");
+  return BigInt(whole + fraction.padEnd(9, "0"));
+}
 
 /** A map from each type that has events in counts of the API, impressions and clicks among them. */
 export function byTypeOf(counts) {
@@ -27,7 +33,7 @@ export function byTypeOf(counts) {
   const figures = ({ count, invalid, sum, missing }) => ({
     ...noEvents(),
     ...{ count, invalid },
-    ...(sum != null && { valued: count - missing, summed: 1, millionths: BigInt(sum.replace(".", "")) }),
+    ...(sum != null && { valued: count - missing, summed: 1, billionths: billionthsOf(sum) }),
   });
   const withEvents = [...basic, ...Object.entries(counts.types ?? {})].filter(([, each]) => each.count || each.invalid);
   return new Map(withEvents.map(([type, each]) => [type, figures(each)]));
@@ -45,7 +51,7 @@ export function addTypes(sums, byType, sign) {
     if (!sums.has(type)) sums.set(type, noEvents());
     const sum = sums.get(type);
     for (const name of ["count", "invalid", "valued", "summed"]) sum[name] += sign * each[name];
-    sum.millionths += BigInt(sign) * each.millionths;
+    sum.billionths += BigInt(sign) * each.billionths;
     addSpend(sum, each, sign);
     if (!sum.count && !sum.invalid) sums.delete(type);
   }
@@ -63,9 +69,9 @@ export function typesIn(rows) {
 }
 
 /** As decimal text, since a number would lose digits. Null if no minute has a sum. */
-export function sumOf({ summed, millionths }) {
-  const digits = String(millionths).padStart(7, "0");
-  return summed ? `${digits.slice(0, -6)}.${digits.slice(-6)}` : null;
+export function sumOf({ summed, billionths }) {
+  const digits = String(billionths).padStart(10, "0");
+  return summed ? `${digits.slice(0, -9)}.${digits.slice(-9).replace(/0{1,3}$/, "")}` : null;
 }
 
 export const missingOf = ({ summed, count, valued }) => (summed ? count - valued : null);

@@ -9,7 +9,7 @@ const numbers = (options) => {
 
 export const count = numbers({ maximumFractionDigits: 0 });
 /** Takes decimal text, and keeps all its digits. */
-export const exactly = numbers({ minimumFractionDigits: 2, maximumFractionDigits: 6 });
+export const exactly = numbers({ minimumFractionDigits: 2, maximumFractionDigits: 9 });
 export const signed = numbers({ signDisplay: "exceptZero" });
 export const compact = numbers({ notation: "compact", maximumSignificantDigits: 3 });
 export const percent = numbers({ style: "percent", minimumFractionDigits: 2, maximumFractionDigits: 2 });
