@@ -1,13 +1,15 @@
 """Real clusters of the releases that this one can't run beside. They crash, and this release takes over."""
 
+import shutil
 import sys
+from http.client import HTTPException
 
 import pytest
 
 from kestrel import levels
 from kestrel.names import partition_of
 from tests.backup import story
-from tests.cluster import Etcd, event, wait_until
+from tests.cluster import Cluster, Etcd, event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
 from tests.upgrade.conftest import install, refused_start, start_with
 
@@ -109,6 +111,44 @@ def test_an_old_cluster_is_taken_over_only_once_it_has_stopped_and_keeps_its_tai
     cluster.restart(2)
     cluster.wait_healthy()
     finish(cluster, sender)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_old_nodes_that_were_paused_during_the_takeover_lose_nothing(start_cluster, release):
+    cluster = start_with(install(release), start_cluster, "--partitions", "2")
+    sender = Sender(cluster, story.ADVERTISERS)
+    sender.save_more(sender.start, this_minute())
+    cluster.terminate(2)
+    cluster.pause(0, 1)
+    cluster.nodes[2]["command"][0] = sys.executable
+    cluster.restart(2)
+    wait_until(lambda: b"0.6.0" in (cluster.node_dir(2) / "identity").read_bytes(), "the cluster's level to rise")
+    cluster.resume(0, 1)
+    # Whatever they confirm from now on must be kept. The rest is sent again, as by an ad server.
+    late, unconfirmed = [event(f"late{n}", name) for n, name in enumerate(story.ADVERTISERS)], []
+    for each in late:
+        try:
+            assert cluster.send([each], node=0, timeout=3).status == 200
+        except (OSError, HTTPException, AssertionError):
+            unconfirmed.append(each)
+    wait_until(lambda: f"runs Kestrel {release}" in cluster.logs(100_000), "their refusal")
+    take_over(cluster)
+    sender.sent += late
+    save(cluster, sender.sent[:1] + unconfirmed)
+    sender.check()
+
+
+def test_a_copy_is_taken_over_while_its_original_runs(start_cluster, tmp_path):
+    original = start_with(install("0.5.0"), start_cluster, "--partitions", "2")
+    sender = Sender(original, story.ADVERTISERS)
+    sender.save_more(this_minute())
+    original.kill(0, 1, 2)
+    shutil.copytree(original.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("logs", "lock", "ballast"))
+    original.restart(0, 1, 2)
+    original.wait_healthy()
+    with Cluster(tmp_path / "copy") as sender.cluster:
+        sender.check()
+    assert original.status()["level"] == 5
 
 
 @pytest.mark.parametrize("store", ["etcd", "sqlite"], indirect=True)

@@ -59,7 +59,7 @@ async def register(meta: MetaStore, config: NodeConfig) -> tuple[Member, str]:
         me = replace(me, draining=bool(stored and stored.draining))
         # This node doesn't listen yet. If something does at its address, that DNS name has passed to another machine.
         has_rival = stored and (stored.address != me.address or await is_listening(me.address))
-        if stored and has_rival and await _is_running(meta, config, stored, me):
+        if stored and has_rival and await is_running(meta, config, stored, me):
             raise Conflict(
                 f"node {me.name} of this cluster is running at {stored.address}, and may have replaced this one; "
                 "stop that one first, or give this one another name and an empty folder"
@@ -76,8 +76,11 @@ async def register(meta: MetaStore, config: NodeConfig) -> tuple[Member, str]:
             raise
 
 
-async def _is_running(meta: MetaStore, config: NodeConfig, holder: Member, me: Member) -> bool:
-    """The holder admits a claim that is in its own store. So a copy of a cluster doesn't wait for its original."""
+async def is_running(meta: MetaStore, config: NodeConfig, holder: Member, me: Member) -> bool:
+    """The holder admits a claim that is in its own store. So a copy of a cluster doesn't wait for its original.
+
+    Releases before 0.4.0 know no claims. Their records have no run, and any of their nodes at that address counts.
+    """
     await meta.commit({}, {CLAIMS + me.name: codec.encode(me)})
     cluster = found.id if (found := await read_cluster(meta)) else ""
     claim = _Claim(_origin_of(cluster, me), _origin_of(cluster, holder))
@@ -86,7 +89,7 @@ async def _is_running(meta: MetaStore, config: NodeConfig, holder: Member, me: M
     try:
         await dial(holder.address, connection, config.tls.client_context() if config.tls else None)
     except (OSError, Unreachable, ValueError):
-        return False
+        return connection.other_release and not holder.run
     connection.abort()
     return True
 

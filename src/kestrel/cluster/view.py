@@ -282,7 +282,7 @@ class ClusterView:
         seen = await recovery.require_current(self._store, config.dir)
         choose = partial(choose_partitions, self._store, config) if config.any_partitions else None
         await identity.find_or_create(self._store, config.secrets, config.settings, {}, choose)
-        self.cluster = await raise_old_cluster(self._store)
+        self.cluster = await raise_old_cluster(self._store, config)
         self.settings = self.cluster.settings
         await asyncio.to_thread(identity.claim_folder, config, self.cluster)
         self.folder = config.dir

@@ -398,7 +398,7 @@ class Partition:
         self._manage_fold(now, behind)
         fitness_before, replica.fitness = replica.fitness, self._fitness(now)
         leader, replica.has_defect = replica.leader, now.monotonic < self._defect[1]
-        if leader and not self._serving and self.fold and not leader.stalled and self._may_serve():
+        if leader and not self._serving and not leader.stalled and self._may_serve():
             self._serve(leader, now)
         if (senders := replica.watch.senders) and not self._hears_all_senders():
             senders.miss(now)
@@ -464,7 +464,7 @@ class Partition:
             record = level_record(self.timeline, self.node.view.level)
             self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
             self.node.replication.wake(self)
-        else:
+        elif self.fold:
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
             self._served_through = term, 0
 
