@@ -26,7 +26,7 @@ from .parts import BUCKET_FAULTS, PART_FAULTS
 from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
-from .spreading import RESIZE_FAULTS, Spreading, SpreadingAfterUpgrade
+from .spreading import RESIZE_FAULTS, Spreading, SpreadUpgrade
 from .strains import STRAINS
 from .surges import Surges
 from .upgrade import Upgrade
@@ -130,7 +130,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
         await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
         if options.tls:
             await cluster.secure()
-        upgrading = SpreadingAfterUpgrade if options.spread else Upgrade
+        upgrading = SpreadUpgrade if options.spread else Upgrade
         upgrade = partial(upgrading, python=options.python, finishing=options.finishing)
         faults = upgrade if options.upgrade_from else Spreading if options.spread else Machines
         inject = partial(Surges, rate=options.surge) if options.surge else faults

@@ -141,5 +141,10 @@ class Spreading(Machines):
             await asyncio.sleep(0.2)
 
 
-class SpreadingAfterUpgrade(Spreading, Upgrade):
-    """Spreads as soon as the upgrade is finished."""
+class SpreadUpgrade(Spreading, Upgrade):
+    """Spreads under the previous release, so that most restarts come amid a resize."""
+
+    async def _upgrade(self, planned_end: float) -> bool:
+        for name in self._record.advertisers:
+            await self._order(name, 2)
+        return await self._suffer("spread") and await super()._upgrade(planned_end)

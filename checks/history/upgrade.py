@@ -55,8 +55,6 @@ class Upgrade(Machines):
 
     async def _upgrade(self, planned_end: float) -> bool:
         await asyncio.sleep(3)
-        while not self._has_first_rates() and now() < planned_end:
-            await asyncio.sleep(0.1)
         half_time = (now() + planned_end) / 2
         if not (await self._suffer("upgrade-node") and await self._suffer_until(half_time)):
             return False
@@ -69,11 +67,6 @@ class Upgrade(Machines):
             if not await self._suffer(step):
                 return False
         return True
-
-    def _has_first_rates(self) -> bool:
-        """A takeover can make 0.4.0 set them twice. See `journal/bug-453-rates-set-twice.md`."""
-        taken = {call.path for call in self._record.calls if (call.method, call.status) == ("PUT", 200)}
-        return len(taken) >= len(self._operators.billed)
 
     async def upgrade_node(self) -> None:
         await self._switch(self._old, self._new)

@@ -27,12 +27,10 @@ def overlap(t0, t1, others):
 
 
 def requests(record, check):
-    finished = max((each["t0"] for each in record["command"] if "finish-upgrade" in each["words"]), default=0)
     for kind, expected in STATUSES.items():
         for entry in record[kind]:
             lacks_view = entry["status"] == 409 and "view=" in entry.get("path", "")
-            old_gateway = entry["status"] == 422 and "'wait' is unknown" in entry["text"] and entry["t0"] < finished
-            known = entry["status"] in (0, 429, 503, *expected) or lacks_view or old_gateway
+            known = entry["status"] in (0, 429, 503, *expected) or lacks_view
             check("a request gets a documented status", known, entry)
             if entry["status"] == 503:
                 check("no cursor is lost", "cursor-ahead" not in entry["text"], entry)

@@ -136,8 +136,7 @@ class Run:
         for node in nodes[:-1]:
             self.restart(node, NEW)
             harm(self.random.choice(plain))
-        for words in ["finish-upgrade"], ["set", "--add-type", "early"], ["spread", HEAVY, "--over", "2"]:
-            self.record("gate", what=words, refused=not self.command("cluster", *words))
+        self.record("gate", what=["finish-upgrade"], refused=not self.command("cluster", "finish-upgrade"))
         self.restart(nodes[-1], NEW)
         self.restart(nodes[0], old)
         self.restart(nodes[0], NEW)
