@@ -17,6 +17,7 @@ from kestrel.cli.main import main
 from kestrel.cluster import identity
 from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.view import ClusterView
+from kestrel.partition import partition as leading
 from kestrel.partition.partition import Partition
 from kestrel.stripes import reporting
 from kestrel.timeline.records import Level
@@ -56,12 +57,17 @@ def install() -> None:
         trip(f"before logging {subject(record)}")
         append(partition, record)
 
+    def raising(make, timeline, level):
+        trip("before logging the level")
+        return make(timeline, level)
+
     def applying(apply, timeline, record):
         trip(f"after committing {subject(record)}")
         return apply(timeline, record)
 
     ClusterView.commit, identity.write_private, Partition.propose = committing, writing, proposing
     reporting.append_unserved = partial(appending, reporting.append_unserved)
+    leading.level_record = partial(raising, leading.level_record)
     EFFECTS.update({kind: partial(applying, apply) for kind, apply in EFFECTS.items()})
 
 

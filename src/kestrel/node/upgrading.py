@@ -28,7 +28,7 @@ async def shut_out_previous_release(node: Node) -> None:
 
 
 async def log_level(node: Node, partition: Partition) -> bool:
-    """A leader's duty."""
+    """A duty of a leader that served when the upgrade was finished. A later one logs the level before it serves."""
     if partition.timeline.level >= node.view.level:
         return False
     return await partition.propose(level_record(partition.timeline, node.view.level))

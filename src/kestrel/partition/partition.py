@@ -458,9 +458,9 @@ class Partition:
         return self.leading and not (self.timeline.spread.stripes and self.rounds.are_stalled)
 
     def _serve(self, leader: Leader, now: Now) -> None:
-        """A log of an older level gets one record first, which raises it. So nothing is ever written at that level."""
+        """A log that is below the cluster's level gets one record first, which raises it."""
         term = self.replica.route.term
-        if self.timeline.level < levels.PREVIOUS:
+        if self.timeline.level < self.node.view.level:
             record = level_record(self.timeline, self.node.view.level)
             self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
             self.node.replication.wake(self)
