@@ -10,6 +10,8 @@ from typing import Any
 
 from aiohttp import web
 
+from kestrel import marks
+
 Verdict = Callable[[dict[str, Any], int], str]
 
 
@@ -33,11 +35,22 @@ class FakeGateway:
         self.receipt_problems: list[int] = []
         self.streams: list[list[bytes]] = []
         self.stream_cursors: list[str | None] = []
+        self.cluster: str | None = None
+        """If it is set, answers have marks. Their position is the number of events written."""
+        self.kept: dict[str, int] = {}
+        """How far it continues each earlier cluster."""
+        self.checks = 0
         self._tls = tls
+
+    def restore(self, events: int) -> None:
+        """Becomes another cluster, which has only the first so many."""
+        self.kept = {name: min(end, events) for name, end in self.kept.items()} | {str(self.cluster): events}
+        self.cluster, self.written = f"{len(self.kept):012}", self.written[:events]
 
     async def __aenter__(self) -> "FakeGateway":
         app = web.Application(client_max_size=2**25)
         app.router.add_post("/v1/events", self._events)
+        app.router.add_post("/v1/marks", self._marks)
         app.router.add_get("/v1/receipts/{receipt}", self._receipt)
         app.router.add_get("/v1/counts/stream", self._stream)
         self._runner = web.AppRunner(app, shutdown_timeout=0.1)
@@ -65,13 +78,25 @@ class FakeGateway:
         for index, each in enumerate(events):
             verdict = self.verdict(each, self.seen[each["id"]])
             self.seen[each["id"]] += 1
-            outcomes[verdict].append({"index": index, "reason": "no good"} if verdict == "rejected" else index)
+            if verdict == "too early":
+                outcomes["rejected"].append({"index": index, "reason": verdict, "temporary": True})
+            else:
+                outcomes[verdict].append({"index": index, "reason": "no good"} if verdict == "rejected" else index)
             if verdict in ("saved", "pending"):
                 self.written.append(each["id"])
         codes = zip((503, 429, 422, 202, 200), outcomes.values(), strict=True)
         status = next((code for code, found in codes if found), 200)
         answer = {**outcomes, "saved": len(outcomes["saved"]), "receipt": "r.1" if outcomes["pending"] else None}
+        if self.cluster and (outcomes["saved"] or outcomes["pending"]):
+            answer["mark"] = marks.write(self.cluster, int(time.time() * 1000), {(0, 1): len(self.written)}) + ".signed"
         return web.json_response(answer, status=status, headers=headers)
+
+    async def _marks(self, request: web.Request) -> web.Response:
+        self.checks += 1
+        ends = self.kept | {str(self.cluster): len(self.written)}
+        asked = map(marks.read, (await request.json())["marks"])
+        verdicts = ["kept" if each.places[0].position <= ends.get(each.cluster, 0) else "lost" for each in asked]
+        return web.json_response({"marks": verdicts})
 
     async def _receipt(self, request: web.Request) -> web.Response:
         if self.receipt_problems:

@@ -14,7 +14,7 @@ from tests.gateway.harness import SECRET, eventually, request
 from tests.gateway.stage import Session, Stage, event, ndjson
 
 COMPRESSORS = {"identity": bytes, "gzip": gzip.compress, "deflate": zlib.compress, "zstd": zstandard.compress}
-NOTHING = {"saved": 0, "pending": [], "refused": [], "unconfirmed": [], "rejected": [], "receipt": None}
+NOTHING = {"saved": 0, "pending": [], "refused": [], "unconfirmed": [], "rejected": [], "receipt": None, "mark": None}
 
 
 @pytest.fixture

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import random
 import socket
 import subprocess
@@ -48,13 +49,14 @@ class Brokers:
 
 
 class Member:
-    def __init__(self, brokers, cluster, folder, name, flags):
+    def __init__(self, brokers, cluster, folder, name, flags, urls=()):
         self.reports = folder / f"{name}.out"
         topic = () if "--topic" in flags else ("--topic", "events")
-        where = "--brokers", brokers.address, *topic, "--group", "g", "--dir", cluster.dir
+        where = "--brokers", brokers.address, *topic, "--group", "g", *(() if urls else ("--dir", cluster.dir))
+        env = os.environ | {"KESTREL_URL": ",".join(urls), "KESTREL_TOKEN": cluster.token("ingest")} if urls else None
         command = sys.executable, "-m", "kestrel", "consume", *where, "--json", "--report-every", "1s", *flags
         with self.reports.open("w") as output:
-            self.process = subprocess.Popen(command, cwd=folder, stdout=output)
+            self.process = subprocess.Popen(command, cwd=folder, stdout=output, env=env)
 
     @property
     def last(self):
@@ -71,8 +73,8 @@ def brokers():
 def consume(brokers, tmp_path):
     members = []
 
-    def start(cluster, *flags, source=brokers):
-        members.append(Member(source, cluster, tmp_path, f"member{len(members)}", flags))
+    def start(cluster, *flags, source=brokers, urls=()):
+        members.append(Member(source, cluster, tmp_path, f"member{len(members)}", flags, urls))
         return members[-1]
 
     yield start

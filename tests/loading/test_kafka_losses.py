@@ -116,7 +116,9 @@ async def test_a_new_groups_second_member_reports_nothing_that_was_deleted_befor
         assert await first.find_deleted() == []
         while not await first.poll(False):
             pass
-        assert await first.commit({kafka.Partition("events", 1): 1})  # As if partition 0's broker were slow.
+        assert await first.commit(
+            {kafka.Partition("events", 1): kafka.Commit(1, 1)}
+        )  # As if partition 0's broker were slow.
     async with relaying(brokers, tmp_path) as run:
         await until(lambda: brokers.committed() == 201)
         assert run.relay.totals.skipped == 0

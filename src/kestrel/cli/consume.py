@@ -1,6 +1,7 @@
 """Read events from a Kafka topic and send them on, until Ctrl-C or SIGTERM. Several can share a group.
 
 An offset is committed only once the events before it are durable, so each event counts once, whatever stops this.
+If the cluster loses events, as in a restore, this goes back and sends them again.
 
 examples:
   kestrel consume --brokers kafka1:9092,kafka2:9092 --topic ad-events --group kestrel
@@ -125,5 +126,7 @@ async def _report(topic: "Topic", relay: "Relay", as_json: bool) -> None:
         behind = "lag unknown" if lag is None else f"lag {lag:,}"
         counts = f"{totals.saved:,} saved, {totals.pending:,} pending, {totals.rejected:,} rejected"
         lost = f"{totals.skipped:,} SKIPPED, as Kafka had deleted them" if totals.skipped else ""
+        counts += f", {totals.retried:,} accepted on a retry" if totals.retried else ""
+        counts += f", {totals.rewound:,} offsets read again after a loss" if totals.rewound else ""
         say("; ".join(filter(None, (counts, lost, behind, waiting))))
     sys.stdout.flush()

@@ -11,7 +11,7 @@ from kestrel.client.blocking import Client, Reader, Sender
 from kestrel.client.delivery import Delivery, Rejection
 from kestrel.client.errors import BufferFull, Denied, Undelivered
 from kestrel.client.reader import AsyncReader
-from kestrel.client.sender import AsyncSender, SenderOptions, SenderStats
+from kestrel.client.sender import AsyncSender, Lost, SenderOptions, SenderStats
 
 __all__ = [
     "Access",
@@ -23,6 +23,7 @@ __all__ = [
     "Counts",
     "Delivery",
     "Denied",
+    "Lost",
     "Rates",
     "Reader",
     "Rejection",

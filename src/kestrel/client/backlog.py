@@ -81,9 +81,10 @@ class Backlog:
         self._taken.update(batches)
         return batches
 
-    def hold(self, events: Sequence[bytes], sources: Sequence[Batch]) -> Batch:
+    def hold(self, events: Sequence[bytes], sources: Sequence[Batch], since: float | None = None) -> Batch:
         """Copies events of other batches into one that is already taken. Not for a backlog that `add` fills."""
-        batch = Batch(self._next_number, len(events), sum(map(len, events)), since=min(each.since for each in sources))
+        since = min(each.since for each in sources) if since is None else since
+        batch = Batch(self._next_number, len(events), sum(map(len, events)), since=since)
         self._next_number += 1
         self._store_copy(batch, events, sources)
         self._taken.add(batch)

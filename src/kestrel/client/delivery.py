@@ -30,6 +30,8 @@ class Rejection:
     reason: str
     index: int | None = None
     """Its place among the events given to `send`. A sender's events have none."""
+    temporary: bool = False
+    """The cluster may accept the same event later: its time will come, or its type may be added."""
 
 
 @dataclass
@@ -77,6 +79,7 @@ def refuse_bytes(value: object) -> None:
 class _Reason(msgspec.Struct):
     index: int
     reason: str
+    temporary: bool = False
 
 
 class _Outcomes(msgspec.Struct):
@@ -86,6 +89,7 @@ class _Outcomes(msgspec.Struct):
     unconfirmed: list[int]
     rejected: list[_Reason]
     receipt: str | None
+    mark: str | None = None
 
 
 class Parcel:
@@ -97,6 +101,7 @@ class Parcel:
         self.delivery = Delivery()
         self.receipted: list[Iterable[int]] = []
         """For each of the delivery's receipts, the indexes of its events. Each can be read once."""
+        self.marks: list[str] = []
         self.obstacle: KestrelError | None = None
         self.retry_after = 0.0
         self.answered = False
@@ -228,11 +233,13 @@ class Parcel:
             transport.haste.note(time.monotonic() - began, is_complete=not again)
         events = self.unsent() if again or outcomes.rejected else []
         self.delivery.saved += outcomes.saved
+        if outcomes.mark is not None:
+            self.marks.append(outcomes.mark)
         if outcomes.receipt is not None:
             self.delivery.receipts.append((outcomes.receipt, len(outcomes.pending)))
             self.receipted.append(map(self.indexes.__getitem__, outcomes.pending))
         self.delivery.rejected += [
-            Rejection(events[r.index], r.reason, self.indexes[r.index]) for r in outcomes.rejected
+            Rejection(events[r.index], r.reason, self.indexes[r.index], r.temporary) for r in outcomes.rejected
         ]
         self.body = b"\n".join([events[index] for index in again])
         self.indexes = [self.indexes[index] for index in again]
@@ -249,6 +256,7 @@ class Parcel:
         for part in slice(len(events) // 2), slice(len(events) // 2, None):
             half = Parcel.of(events[part])
             half.indexes, half.delivery, half.receipted = self.indexes[part], self.delivery, self.receipted
+            half.marks = self.marks
             await half.attempt(transport, patient, hurried)
             self.in_doubt |= half.in_doubt
             if half.obstacle is not None:

@@ -7,10 +7,12 @@ digits. A file is only appended to, and is deleted once all its events have an o
 import fcntl
 import os
 import re
+import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence, Set
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from kestrel.client.backlog import Backlog, Batch
@@ -35,6 +37,27 @@ os.register_at_fork(after_in_child=_forget_locks)
 
 def _checked(event: bytes) -> bytes:
     return b"%08x %b" % (zlib.crc32(event), event)
+
+
+def lines_of(events: Iterable[bytes]) -> bytes:
+    return b"".join([b"%08x %b\n" % (zlib.crc32(event), event) for event in events])
+
+
+def parse(content: bytes) -> tuple[list[bytes], list[bytes]]:
+    """A file's sound events, and what is left of the others."""
+    found: tuple[list[bytes], list[bytes]] = [], []
+    for line in _lines(content):
+        found[line != _checked(line[9:])].append(line[9:])
+    return found
+
+
+def append(path: Path, content: bytes, sync: bool = False) -> None:
+    """A new file is private, since events hold visitors' addresses."""
+    with open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
+        file.write(content)
+        file.flush()
+        if sync and path.is_file():
+            os.fsync(file.fileno())
 
 
 class DiskBacklog(Backlog):
@@ -66,7 +89,8 @@ class DiskBacklog(Backlog):
             content = path.read_bytes()
             if _is_of_another_version(content):
                 raise Invalid(f"{path} was written by another version of Kestrel; send it with that version")
-            batch = Batch(int(path.stem), max(1, len(_lines(content))), len(content), since=0.0)
+            since = time.monotonic() - max(0.0, time.time() - path.stat().st_mtime)
+            batch = Batch(int(path.stem), max(1, len(_lines(content))), len(content), since=since)
             self._need(batch, {path})
             self._waiting.append(batch)
             self._next_number = batch.number + 1
@@ -88,7 +112,7 @@ class DiskBacklog(Backlog):
 
     def _store_copy(self, batch: Batch, events: Sequence[bytes], sources: Sequence[Batch]) -> None:
         try:
-            self._write(batch, b"".join(_checked(event) + b"\n" for event in events))
+            self._write(batch, lines_of(events))
         except OSError:  # A queue that has filled its disk must still drain.
             with suppress(OSError):
                 self._path(batch).unlink()
@@ -135,14 +159,9 @@ class DiskBacklog(Backlog):
             content = path.read_bytes()
         except FileNotFoundError:
             return [], [Rejection(b"", f"deleted from the disk queue ({path.name}), so not sent")] * batch.count
-        events, damaged = [], []
-        for line in _lines(content):
-            event = line[9:]
-            if line == _checked(event):
-                events.append(event)
-            else:
-                damaged.append(Rejection(event, f"cut short or damaged in the disk queue ({path.name}), so not sent"))
-        return events, damaged
+        events, damaged = parse(content)
+        reason = f"cut short or damaged in the disk queue ({path.name}), so not sent"
+        return events, [Rejection(event, reason) for event in damaged]
 
     def drop(self, batch: Batch) -> None:
         for path in batch.files:

@@ -1,6 +1,6 @@
 """Takes events one at a time, and delivers them in batches in the background.
 
-Events wait in one of four backlogs, each with requests of its own:
+Events wait in one of five backlogs, each with requests of its own:
 
 - Fresh ones get one try. The newest go first, so that live counts don't wait for what piled up during an outage.
   After a request is refused whole, its advertisers' fresh events go straight to the retries for a while. The request
@@ -9,19 +9,25 @@ Events wait in one of four backlogs, each with requests of its own:
 - What a gateway refuses again moves to the refused, which try for as long as it takes. So a partition that is down
   delays only its own advertisers' events.
 - Pending ones are held until their receipt says saved, and are sent again if it is lost.
+- Those that were rejected for a cause that may pass are deferred: tried again slowly, with nothing waiting for them.
+
+Saved events are kept while there is room, and join the pending ones' backlog if a mark shows that they were lost.
 """
 
 import asyncio
 import logging
+import math
 import os
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime
 from functools import partial
 from inspect import currentframe
+from itertools import chain
 from pathlib import Path
 from traceback import walk_stack
 from typing import Self, TypedDict
@@ -31,11 +37,14 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
+from kestrel.client.kept import DiskKept, Kept, Span
 from kestrel.client.pieces import PieceSize
 from kestrel.client.receipts import POLL_S, Receipts
+from kestrel.client.rejects import write_rejects
 from kestrel.client.resting import Rest, advertiser_of
 from kestrel.client.syncing import Syncs
 from kestrel.client.transport import Transport
+from kestrel.client.witness import Seen, Witness, read_marks
 from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.limits import KIB, MIB
 
@@ -52,11 +61,29 @@ NEW_IN_A_ROW = 3
 """Then the oldest fresh events get a request, so they have at least a quarter of them."""
 IDLE_S = 0.05
 """Backlogs look for work this often rather than being woken, so that `offer` never has to cross threads."""
+DEFERRED_SHARE, DEFERRED_FOR_S = 0.25, 24 * 3600.0
+"""Of the buffer. Beyond either, the oldest deferred events are left to the file of rejects."""
+DEFERRED_REST_S, DEFERRED_BYTES_PER_S = 2.0, 32 * KIB
+"""The pace of tries that achieve nothing."""
+KEPT_SHARE = 7 / 8
+"""Kept events give way once the buffer is this full, so that `offer` never has to make room."""
+
+
+@dataclass(frozen=True)
+class Lost:
+    """Acknowledged events of which the cluster has lost some or all, and which the sender no longer has."""
+
+    count: int
+    first: datetime
+    last: datetime
+    """When they were acknowledged, by this machine's clock."""
 
 
 class SenderOptions(TypedDict, total=False):
     on_rejected: Callable[[Rejection], None]
+    on_lost: Callable[[Lost], None]
     queue_dir: str | os.PathLike[str]
+    rejects: str | os.PathLike[str]
     buffer_bytes: int
     batch_bytes: int
     linger: float
@@ -65,12 +92,14 @@ class SenderOptions(TypedDict, total=False):
 
 @dataclass(frozen=True)
 class SenderStats:
-    """Every event taken, by this sender or left in its disk queue by an earlier one, is in exactly one of these."""
+    """Every event taken, by this sender or left in its disk queue by an earlier one, is in one of the first four."""
 
     waiting: int
     pending: int
     saved: int
     rejected: int
+    resent: int = 0
+    """Saved events that a loss has made it take again. Each then counts among the others once more."""
 
 
 def check_process(started_in: int) -> None:
@@ -82,14 +111,24 @@ def _log_rejection(rejection: Rejection) -> None:
     log.error("event rejected: %s: %r", rejection.reason, rejection.event[:1000])
 
 
+def _log_loss(lost: Lost) -> None:
+    log.error(
+        "the cluster has lost up to %d events that it acknowledged from %s to %s, and this sender no longer has them; "
+        "send them again from another copy",
+        *(lost.count, lost.first.isoformat(), lost.last.isoformat()),
+    )
+
+
 class AsyncSender:
     def __init__(
         self,
         transport: Transport,
         timeout: float,
         *,
-        on_rejected: Callable[[Rejection], None] = _log_rejection,
+        on_rejected: Callable[[Rejection], None] | None = None,
+        on_lost: Callable[[Lost], None] = _log_loss,
         queue_dir: str | os.PathLike[str] | None = None,
+        rejects: str | os.PathLike[str] | None = None,
         buffer_bytes: int | None = None,
         batch_bytes: int = 512 * KIB,
         linger: float = 0.05,
@@ -101,13 +140,22 @@ class AsyncSender:
         self._process = os.getpid()
         self._transport = transport
         self._timeout = timeout
-        self._on_rejected = on_rejected
+        self._on_rejected, self._on_lost = on_rejected or _log_rejection, on_lost
+        if rejects is None and (queue_dir or not on_rejected):
+            rejects = Path(queue_dir, "rejects.ndjson") if queue_dir else "kestrel.rejects.ndjson"
+        self._rejects = Path(rejects).absolute() if rejects else None
+        self._batch_bytes = batch_bytes
         self._queue_dir = queue_dir
         self.has_queue = bool(queue_dir)
         self._linger = linger
         self._concurrency = concurrency
-        self._backlogs = _open_backlogs(batch_bytes, queue_dir)
-        self._fresh, self._retries, self._refused, self._held = self._backlogs
+        self._backlogs, self._kept = _open_backlogs(batch_bytes, self._buffer_bytes, queue_dir)
+        self._fresh, self._retries, self._refused, self._held, self._deferred = self._backlogs
+        self._owed = self._backlogs[:-1]
+        """Those that `flush` waits for."""
+        self._has_untried_deferred = self._deferred.count > 0
+        self._witness, self._is_resending = Witness(transport), False
+        self._checks = self._checks_ended = 0
         self._refused_at: dict[bytes, float] = {}
         self._rest = Rest()
         self._pending: set[Batch] = set()
@@ -118,7 +166,8 @@ class AsyncSender:
         self._syncs = Syncs(self._backlogs, self._lock)
         self._collecting = asyncio.Lock()
         self._receipts = Receipts(transport, timeout)
-        self._saved = self._rejected = self._flushing = 0
+        self._saved = self._resent = self._flushing = 0
+        self._rejected = self._deferred.count
         self._retry_at = dict.fromkeys(self._backlogs, 0.0)
         self._piece_sizes: dict[Backlog, PieceSize] = {}
         self._obstacle: Exception | None = None
@@ -135,8 +184,8 @@ class AsyncSender:
     @property
     def stats(self) -> SenderStats:
         with self._lock:
-            waiting = sum(backlog.count for backlog in self._backlogs) - self._pending_count - self._copied_count
-            return SenderStats(waiting, self._pending_count, self._saved, self._rejected)
+            waiting = sum(backlog.count for backlog in self._owed) - self._pending_count - self._copied_count
+            return SenderStats(waiting, self._pending_count, self._saved, self._rejected, self._resent)
 
     def offer(self, event: Event) -> bool:
         """Takes the event unless the buffer is full. Never waits, and is safe from any thread."""
@@ -147,7 +196,7 @@ class AsyncSender:
                 raise KestrelError("this sender is closed")
             if self._failure is not None:
                 raise self._failure
-            size = self._fresh.size + self._retries.size + self._refused.size + self._held.size
+            size = self._fresh.size + self._retries.size + self._refused.size + self._held.size + self._deferred.size
             if size and size + len(encoded) > self._buffer_bytes:
                 return False
             self._fresh.add(encoded)
@@ -187,7 +236,7 @@ class AsyncSender:
         try:
             await self._flush(timeout, saved)
         finally:
-            await self._sync()
+            await self.sync()
 
     async def _flush(self, timeout: float | None, saved: bool = False) -> None:
         began = time.monotonic()
@@ -195,7 +244,7 @@ class AsyncSender:
         def is_done() -> bool:
             with self._lock:
                 ignored = frozenset() if saved else self._pending
-                return not any(backlog.has_before(began, ignored) for backlog in self._backlogs)
+                return not (self._is_resending or any(backlog.has_before(began, ignored) for backlog in self._owed))
 
         if not await self._until(is_done, timeout):
             stats = self.stats
@@ -209,8 +258,7 @@ class AsyncSender:
             self.closed = True
         problem: Exception | None = None
         try:
-            await self._look_for_lost_receipts(timeout)
-            await self._flush(timeout)
+            await self._finish(self._timeout if timeout is None else timeout)
         except Exception as error:
             problem = error
         finally:
@@ -218,8 +266,9 @@ class AsyncSender:
             await asyncio.wait([self._task])
             lost: list[bytes] = []
             with ExitStack() as closing:  # A failed sync of one must not leave the others open.
-                for backlog in self._backlogs:
+                for backlog in self._owed:
                     closing.callback(lambda each: lost.extend(each.close(self._pending)), backlog)
+                closing.callback(self._deferred.close)
             if lost and problem is None:
                 log.error("closing was interrupted, and %d events were not delivered", len(lost))
         if lost:
@@ -252,15 +301,17 @@ class AsyncSender:
                 for backlog in self._backlogs:
                     tasks.create_task(self._pump(backlog, tasks))
                 tasks.create_task(self._follow_receipts())
-                while self._queue_dir:
+                tasks.create_task(self._follow_marks())
+                while True:
                     await asyncio.sleep(SYNC_S)
-                    await self._sync()
+                    self._make_room()
+                    await self.sync()
         except ExceptionGroup as errors:
             self._failure = errors.exceptions[0]
             log.error("the sender stopped, and keeps its events until it is closed: %s", self._failure)
 
     async def _pump(self, backlog: Backlog, tasks: asyncio.TaskGroup) -> None:
-        slots, backoff = asyncio.Semaphore(self._concurrency), Backoff()
+        slots, backoff = asyncio.Semaphore(1 if backlog is self._deferred else self._concurrency), Backoff()
         due, new_in_a_row = 0.0, 0
         batches: list[Batch]
         while True:
@@ -319,6 +370,9 @@ class AsyncSender:
             else:
                 await parcel.attempt_in_pieces(self._piece_sizes.setdefault(backlog, PieceSize()), self._transport)
             self._obstacle = parcel.obstacle
+        damaged = [each for _, damaged in contents for each in damaged]
+        if backlog is self._deferred:
+            return await self._settle_deferred(batches, events, parcel, damaged, sent_at)
         left = parcel.unsent()
         progressed = len(left) < len(events) or not events or (backlog is self._retries and parcel.answered)
         if progressed and events:
@@ -338,12 +392,42 @@ class AsyncSender:
                 for batch in batches:
                     backlog.put_back(batch)
         else:
-            damaged = [each for _, damaged in contents for each in damaged]
-            await self._settle(self._sort_out(backlog, parcel, resting), backlog, batches, events, parcel, damaged)
+            rejected = damaged + [replace(each, index=None) for each in parcel.delivery.rejected]
+            await self._report(rejected)
+            sorted_out = self._sort_out(backlog, parcel, resting)
+            sorted_out[self._deferred] = [each.event for each in rejected if each.temporary]
+            await self._settle(sorted_out, backlog, batches, events, parcel, len(rejected), sent_at)
         if not backlog.count:
             self._piece_sizes.pop(backlog, None)
         if sleeps:
             await asyncio.sleep(delay)
+
+    async def _report(self, rejected: list[Rejection]) -> None:
+        if rejected and self._rejects:
+            await asyncio.to_thread(write_rejects, self._rejects, rejected)
+        for rejection in rejected:
+            try:
+                self._on_rejected(rejection)
+            except Exception:
+                log.exception("on_rejected failed for %r", rejection)
+
+    async def _settle_deferred(
+        self, batches: list[Batch], events: list[bytes], parcel: Parcel, damaged: list[Rejection], sent_at: float
+    ) -> None:
+        """They were reported when they were first rejected. Small batches are joined, and age from the youngest."""
+        left = [*parcel.unsent(), *(each.event for each in parcel.delivery.rejected if each.temporary)]
+        if len(left) == len(events):
+            rest_s = max(DEFERRED_REST_S, sum(map(len, left)) / DEFERRED_BYTES_PER_S)
+            self._retry_at[self._deferred] = time.monotonic() + rest_s
+            self._has_untried_deferred = False
+        left = left if max(each.since for each in batches) > sent_at - DEFERRED_FOR_S else []
+        if len(batches) == 1 and len(left) == len(events) and not damaged:
+            with self._lock:
+                self._deferred.put_back(batches[0])
+        else:
+            taken = parcel.delivery.saved + parcel.delivery.pending
+            await self._settle({self._deferred: left}, self._deferred, batches, events, parcel, -taken, sent_at)
+        self._has_untried_deferred &= self._deferred.count > 0
 
     async def _settle(
         self,
@@ -352,41 +436,46 @@ class AsyncSender:
         batches: list[Batch],
         events: list[bytes],
         parcel: Parcel,
-        damaged: list[Rejection],
+        rejected: int,
+        sent_at: float,
     ) -> None:
-        """Reports and requeues before the batches go, so that a crash in between repeats rather than loses."""
-        rejected = damaged + [Rejection(each.event, each.reason) for each in parcel.delivery.rejected]
-        for rejection in rejected:
-            try:
-                self._on_rejected(rejection)
-            except Exception:
-                log.exception("on_rejected failed for %r", rejection)
+        """Requeues before the batches go, so that a crash in between repeats rather than loses."""
+        youngest = max(each.since for each in batches) if backlog is self._deferred else sent_at
         with self._lock:
-            copies = [(target, target.hold(left, batches)) for target, left in sorted_out.items() if left]
-            self._copied_count += (copied := sum(copy.count for _, copy in copies))
+            copies = [
+                (target, target.hold(left, batches, youngest if target is self._deferred else None))
+                for target, left in sorted_out.items()
+                if left
+            ]
+            self._copied_count += (copied := sum(copy.count for target, copy in copies if target in self._owed))
         try:
-            synced = not copies or await self._sync()
+            synced = not copies or await self.sync()
         except asyncio.CancelledError:
             with self._lock:  # The originals are still there.
                 self._copied_count -= copied
                 for target, copy in copies:
                     target.drop(copy)
             raise
+        receipted, seen = [*map(list, parcel.receipted)], read_marks(parcel.marks)
+        if seen:
+            unsaved = {*parcel.indexes, *(each.index for each in parcel.delivery.rejected), *chain(*receipted)}
+            self._kept.add([e for index, e in enumerate(events) if index not in unsaved] if unsaved else events, seen)
+            self._witness.note(seen, sent_at)
         with self._lock:
             self._copied_count -= copied
             for target, copy in copies:
                 if not synced:
                     target.keep_files(copy, batches)
                 target.put_back(copy)
-            for receipt, indexes in zip(parcel.delivery.receipts, parcel.receipted, strict=True):
+            for receipt, indexes in zip(parcel.delivery.receipts, receipted, strict=True):
                 held = self._held.hold([events[index] for index in indexes], batches)
                 self._pending.add(held)
                 self._pending_count += held.count
-                self._receipts.add([receipt], partial(self._receipt_ended, held))
+                self._receipts.add([receipt], partial(self._receipt_ended, held, seen))
             for batch in batches:
                 backlog.drop(batch)
             self._saved += parcel.delivery.saved
-            self._rejected += len(rejected)
+            self._rejected += rejected
 
     def _sort_out(self, source: Backlog, parcel: Parcel, resting: list[bytes]) -> dict[Backlog, list[bytes]]:
         """Where each of the parcel's leftovers waits next."""
@@ -401,7 +490,7 @@ class AsyncSender:
             targets[self._refused if name in self._refused_at else self._retries].append(event)
         return targets
 
-    async def _sync(self) -> bool:
+    async def sync(self) -> bool:
         """Whether all is durable. What is not is tried again at the next call."""
         try:
             if self._queue_dir:
@@ -422,12 +511,21 @@ class AsyncSender:
             if self._receipts.full:  # Sent again, the events of many receipts share one.
                 self._receipts.give_up_oldest()
 
-    async def _look_for_lost_receipts(self, timeout: float | None) -> None:
-        """The last chance to send their events again."""
+    async def _finish(self, timeout: float) -> None:
+        """Flushes, and takes the last chance to send again what was lost, or what an earlier sender has deferred."""
+        deadline, last_look_s = time.monotonic() + timeout, min(timeout, LAST_LOOK_S)
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._collect(), LAST_LOOK_S if timeout is None else min(timeout, LAST_LOOK_S))
+            await asyncio.wait_for(self._collect(), last_look_s)
+        await self._flush(timeout)
+        self._witness.ask_now()
+        checks = self._checks
+        await self._until(lambda: self._checks_ended > checks and not self._has_untried_deferred, last_look_s)
+        await self._flush(max(last_look_s, deadline - time.monotonic()))
 
-    def _receipt_ended(self, batch: Batch, saved: bool) -> None:
+    def _receipt_ended(self, batch: Batch, seen: list[Seen], saved: bool) -> None:
+        if saved and seen:
+            with suppress(OSError):
+                self._kept.add(self._held.read(batch)[0], seen)
         with self._lock:
             self._pending.remove(batch)
             self._pending_count -= batch.count
@@ -438,16 +536,68 @@ class AsyncSender:
                 log.warning("%d pending events are lost or long overdue; sending them again", batch.count)
                 self._held.put_back(batch)
 
+    def _make_room(self) -> None:
+        with self._lock:
+            while self._deferred.size > DEFERRED_SHARE * self._buffer_bytes:
+                if not (batches := self._deferred.take_oldest(False)):
+                    break
+                for batch in batches:
+                    self._deferred.drop(batch)
+            needed = sum(backlog.size for backlog in self._backlogs)
+        if not self._is_resending:
+            self._kept.trim(int(KEPT_SHARE * self._buffer_bytes) - needed)
 
-def _open_backlogs(batch_bytes: int, queue_dir: str | os.PathLike[str] | None) -> list[Backlog]:
-    names = "fresh", "retries", "refused", "pending"
+    async def _follow_marks(self) -> None:
+        while True:
+            if self._witness.is_due:
+                self._checks += 1
+                if lost := await self._witness.find_lost([span.marks for span in self._kept.spans]):
+                    await self._resend(self._kept.lost(lost))
+                self._checks_ended = self._checks
+            await asyncio.sleep(CHECK_S if self.closed else IDLE_S)
+
+    async def _resend(self, spans: list[Span]) -> None:
+        """A span goes only once its events are synced among those that wait."""
+        self._is_resending, resent = True, self._resent
+        for span in spans:
+            if span not in self._kept.spans:  # It has expired, or joined an older one.
+                continue
+            try:
+                events = self._kept.read(span)
+            except OSError as error:  # The next check finds it again.
+                self._obstacle = error
+                continue
+            if len(events) < span.count:
+                times = (datetime.fromtimestamp(each / 1000, UTC) for each in (span.first_ms, span.last_ms))
+                try:
+                    self._on_lost(Lost(span.count - len(events), *times))
+                except Exception:
+                    log.exception("on_lost failed")
+            step = max(1, len(events) * self._batch_bytes // max(1, span.size))
+            with self._lock:
+                for start in range(0, len(events), step):
+                    self._held.put_back(self._held.hold(events[start : start + step], [], since=-math.inf))
+                self._resent += len(events)
+            self._kept.remove(span)
+            await asyncio.sleep(0)
+            if await self.sync():
+                self._kept.delete(span)
+        self._is_resending = False
+        log.warning("the cluster has lost events that it had acknowledged; sending %d again", self._resent - resent)
+
+
+def _open_backlogs(
+    batch_bytes: int, buffer_bytes: int, queue_dir: str | os.PathLike[str] | None
+) -> tuple[list[Backlog], Kept]:
+    names = "fresh", "retries", "refused", "pending", "deferred"
     if queue_dir is None:
-        return [Backlog(batch_bytes) for _ in names]
+        return [Backlog(batch_bytes) for _ in names], Kept(buffer_bytes)
     backlogs: list[Backlog] = []
     users: Counter[Path] = Counter()
     with ExitStack() as undo:
         for name in names:
             backlogs.append(DiskBacklog(batch_bytes, Path(queue_dir, name).absolute(), users))
             undo.callback(backlogs[-1].close)
+        kept = DiskKept(buffer_bytes, Path(queue_dir, "kept").absolute())
         undo.pop_all()
-    return backlogs
+    return backlogs, kept

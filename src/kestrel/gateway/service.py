@@ -35,6 +35,7 @@ from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
+from kestrel.ingest.marks import CHECK_BYTES, Marks
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.spreading import Spreading
 from kestrel.ingest.stated_clocks import StatedClocks
@@ -81,11 +82,13 @@ class Front:
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
+        self._marks = Marks(node.keyring, node.leaders, view, node.restore_lock)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
         spreading = Spreading(view, node.leaders)
         context = context._replace(
             cluster=view.cluster.id,
+            issue_mark=self._marks.issue,
             logs=spreading.logs,
             take_refused=spreading.take_refused,
             note_offer=node.efforts.note_offer,
@@ -105,6 +108,7 @@ class Front:
         server.newcomers.is_behind = self._is_behind
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
+        api.route("POST", "/v1/marks", self._marks.check, Access.INGEST, only_reads=True, body_bytes=CHECK_BYTES)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)
         api.route("GET", "/openapi.json", self._describe, Access.PUBLIC)
         node.pulse.on_change(self._advise_clients)
@@ -127,6 +131,7 @@ class Front:
                 tasks.create_task(self._node.rejections.run())
                 tasks.create_task(self._acknowledged.run())
                 tasks.create_task(self._types.run())
+                tasks.create_task(self._marks.run())
                 tasks.create_task(self._stated_clocks.run())
                 tasks.create_task(Balance(self._node.network, self._peers, self.server, self._leads).run())
             if self._readers is not None:

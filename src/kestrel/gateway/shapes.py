@@ -104,8 +104,12 @@ SCHEMAS: dict[str, Schema] = {
         pending=said(array(COUNT), "Indexes of events that are durable but late. The receipt says when they count."),
         refused=said(array(COUNT), "Not written by this request. Send them again."),
         unconfirmed=said(array(COUNT), "Perhaps written. Send them again."),
-        rejected=said(array(record(index=COUNT, reason=TEXT)), "Invalid, and not written."),
+        rejected=said(
+            array(record(optional={"temporary": FLAG}, index=COUNT, reason=TEXT)),
+            "Invalid, and not written. A `temporary` one may be accepted later.",
+        ),
         receipt=nullable(TEXT),
+        mark=said(nullable(TEXT), "For `POST /v1/marks`. Null if no event is saved or pending."),
     ),
     "Window": record(
         optional={

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache, partial
+from functools import cached_property, partial
 from http import HTTPStatus
 from itertools import accumulate, starmap
 from operator import attrgetter
@@ -52,6 +52,7 @@ class Context(NamedTuple):
     read_types: Callable[[], TypesRead] = already
     cluster: str = ""
     """Its id."""
+    issue_mark: Callable[[int, Mapping[tuple[int, int], int]], str | None] = lambda time, positions: None
 
 
 @dataclass(slots=True)
@@ -81,7 +82,7 @@ class Invalid:
         """Turns a great many into JSON a slice at a time, and leaves the loop to other work in between."""
         while (self.written or len(self.listed) > _MANY_INVALID) and (some := self.listed[-_MANY_INVALID:]):
             del self.listed[-_MANY_INVALID:]
-            self.written.insert(0, b"," + msgspec.json.encode(list(starmap(Rejection, some)))[1:-1])
+            self.written.insert(0, b"," + msgspec.json.encode(list(starmap(_rejection, some)))[1:-1])
             await asyncio.sleep(_REST_S)
 
     def added_to(self, response: Response) -> Response:
@@ -102,6 +103,7 @@ class Answer(msgspec.Struct, gc=False):
     unconfirmed: list[int] = []
     rejected: list["Rejection"] = []
     receipt: str | None = None
+    mark: str | None = None
 
     def response(self, have_moved: bool = False) -> Response:
         """Events that only met a resize need not stay away."""
@@ -111,14 +113,22 @@ class Answer(msgspec.Struct, gc=False):
         return Response(body, 422 if self.rejected else 202 if self.pending else 200)
 
 
-class Rejection(msgspec.Struct, gc=False):
+class Rejection(msgspec.Struct, gc=False, omit_defaults=True):
     index: int
     reason: str
+    temporary: bool = False
+    """The same event may be accepted later: its time will come, or its type may be added."""
 
 
-@lru_cache(maxsize=1024)
-def _all_saved(events: int) -> bytes:
-    return Answer(events).response().body
+def _rejection(index: int, reason: str) -> Rejection:
+    return Rejection(index, reason, may_be_added(reason))
+
+
+def _all_saved(counts: list[int], mark: str | None) -> list[bytes]:
+    """Requests with as many events share one answer."""
+    before, _, after = msgspec.json.encode(Answer(0, mark=mark)).partition(b"0")
+    bodies = {count: b"%b%d%b" % (before, count, after) for count in set(counts)}
+    return list(map(bodies.__getitem__, counts))
 
 
 class RequestGroup:
@@ -159,6 +169,10 @@ class RequestGroup:
         self._have_moved: bool | None = None
         """Whether all events that were not taken went to logs that a resize has stopped."""
         self._positions: dict[int, dict[int, Positions]] = {}
+        self._reached: dict[tuple[int, int], int] = {}
+        """The highest position that was acknowledged, by log and run."""
+        self._reached_at = 0
+        self._mark: str | None = None
         self._log_time, self._kept_ms = 0, context.settings.retention_ms
 
     @cached_property
@@ -183,6 +197,10 @@ class RequestGroup:
             return
         del self.unsettled[batch]
         self._context.note_committed(batch.chunk.partition, result.position, result.log_time)
+        if result.position:
+            key = batch.chunk.partition, result.run
+            self._reached[key] = max(result.position, self._reached.get(key, 0))
+            self._reached_at, self._mark = max(self._reached_at, result.log_time), None
         self._context.note_offer(batch.chunk.partition, batch.chunk.size, result.status != "done")
         if result.status != "done" or result.outcomes:
             self._note_outcomes(batch, result, cause)
@@ -232,7 +250,13 @@ class RequestGroup:
             ready = [index for index in ready if index not in self._unusual]
             exchanges, counts = [exchanges[index] for index in ready], [counts[index] for index in ready]
         _OUTCOMES["saved"].inc(sum(counts))
-        return exchanges, list(map(_all_saved, counts)), others
+        return exchanges, _all_saved(counts, self._current_mark()) if counts else [], others
+
+    def _current_mark(self) -> str | None:
+        """One for all the requests that are answered together, so it may name logs that have none of one's events."""
+        if self._mark is None and self._reached:
+            self._mark = self._context.issue_mark(self._reached_at, self._reached)
+        return self._mark
 
     def _answer_late(self, indexes: set[int], _: TypesRead) -> None:
         for index in sorted(indexes & self._mistyped):
@@ -296,7 +320,7 @@ class RequestGroup:
         def having(code: int) -> list[int]:
             return (np.frombuffer(codes, np.uint8) == int(code)).nonzero()[0].tolist() if code in codes else []
 
-        rejected, invalid_count = list(starmap(Rejection, invalid.listed)), 0
+        rejected, invalid_count = list(starmap(_rejection, invalid.listed)), 0
         for each in invalid.causes:
             metrics.REJECTIONS.labels(each.name).inc(each.count)
             invalid_count += each.count
@@ -306,7 +330,7 @@ class RequestGroup:
                 metrics.REJECTIONS.labels(code.name.lower()).inc(len(indexes))
                 text = partial(text_in_chunks, self._chunks, start + indexes[0])
                 self._context.rejections.note(request.caller, code.name.lower(), reason, len(indexes), text)
-                rejected += [Rejection(index, reason) for index in indexes]
+                rejected += [Rejection(index, reason, code == Outcome.TOO_NEW) for index in indexes]
                 rejected.sort(key=attrgetter("index"))
         positions = self._positions.get(index)
         answer = Answer(
@@ -317,6 +341,7 @@ class RequestGroup:
             rejected,
             self._context.issue_receipt(positions) if positions else None,
         )
+        answer.mark = self._current_mark() if answer.saved or answer.pending else None
         if (answer.refused or answer.unconfirmed) and (date := request.headers.get("date")):
             self._context.note_date(date)
         _count_outcomes(answer, invalid_count - len(invalid.listed) + len(rejected))

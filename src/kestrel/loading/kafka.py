@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -22,6 +22,7 @@ from confluent_kafka import (
 )
 
 from kestrel.errors import Invalid, Unavailable
+from kestrel.loading.offsets import METADATA_BYTES
 
 T = TypeVar("T")
 
@@ -64,7 +65,15 @@ class Stretch:
     following: int = 0
     """The offset to commit once they are durable."""
     began_at: int = -1
-    """Its first offset, if it is the first since the partition was assigned."""
+    """Its first offset, if it is the first since the partition was assigned or rewound."""
+    generation: int = 0
+    """Rises with each of those. What was read in an earlier one must not be committed."""
+
+
+class Commit(NamedTuple):
+    generation: int
+    offset: int
+    metadata: str = ""
 
 
 class Gap(NamedTuple):
@@ -116,6 +125,9 @@ class Topic:
         """If the group is new, where its partitions began. What Kafka deleted before then was never its to read."""
         self._starts_at_origin = settings["auto.offset.reset"].lower() in ("earliest", "smallest", "beginning")
         self._recorded: set[Partition] = set()
+        self._generations: Counter[Partition] = Counter()
+        self.metadata_bytes = METADATA_BYTES
+        """The most that a commit may have."""
 
     async def poll(self, paused: bool) -> dict[Partition, Stretch]:
         """A paused member still polls, or the group would expel it."""
@@ -123,8 +135,24 @@ class Topic:
         self._gaps += gaps
         return stretches
 
-    async def commit(self, offsets: dict[Partition, int]) -> bool:
-        return await _call(self._reading, self._commit, offsets)
+    async def commit(self, commits: dict[Partition, Commit]) -> bool:
+        """Leaves out those that are not current."""
+        return await _call(self._reading, self._commit, commits)
+
+    async def rewind(self, partition: Partition, commit: Commit) -> bool:
+        """Commits an earlier offset, and begins another generation there."""
+        return await _call(self._reading, self._rewind, partition, commit)
+
+    def is_current(self, partition: Partition, generation: int) -> bool:
+        return self._generations[partition] == generation
+
+    async def metadata(self, partitions: Iterable[Partition]) -> dict[Partition, str] | None:
+        """Of their last commits. None if the brokers can't say yet."""
+        asked = [TopicPartition(*key) for key in partitions]
+        with suppress(KafkaException):
+            answers = await _call(self._asking, _answers, self._observer.committed, asked)
+            return {_key(each): each.metadata or "" for each in answers}
+        return None
 
     async def lag(self) -> int | None:
         """How many offsets of this member's partitions lie past the committed ones, if the brokers say."""
@@ -164,7 +192,11 @@ class Topic:
         """librdkafka remembers a pause through rebalances, also of a partition that another member had meanwhile."""
         self._paused, self._has_share = None, has_share
         for each in partitions:
-            self._expected.pop(_key(each), None)
+            self._begin_generation(_key(each))
+
+    def _begin_generation(self, partition: Partition) -> None:
+        self._expected.pop(partition, None)
+        self._generations[partition] += 1
 
     def _poll(self, paused: bool) -> tuple[dict[Partition, Stretch], list[Gap]]:
         if paused is not self._paused:
@@ -190,7 +222,7 @@ class Topic:
 
     def _stretch(self, partition: Partition, arrived: list[Message], gaps: list[Gap]) -> Stretch:
         """An end of the partition arrives like a message, with the offset that the next one will have."""
-        stretch, expected = Stretch(), self._expected.get(partition)
+        stretch, expected = Stretch(generation=self._generations[partition]), self._expected.get(partition)
         for message in arrived:
             offset = message.offset() or 0
             if expected is None:
@@ -204,17 +236,35 @@ class Topic:
         self._expected[partition] = stretch.following
         return stretch
 
-    def _commit(self, offsets: dict[Partition, int]) -> bool:
+    def _commit(self, commits: dict[Partition, Commit]) -> bool:
         assigned = [*map(_key, self._consumer.assignment())]
         try:
-            offsets = self._unrecorded_origins(set(assigned) - offsets.keys()) | offsets
-            own = [TopicPartition(*key, offsets[key]) for key in assigned if key in offsets]
-            if own and any(each.error for each in self._consumer.commit(offsets=own, asynchronous=False)):
+            origins = self._unrecorded_origins(set(assigned) - commits.keys())
+            own = [TopicPartition(*key, offset) for key, offset in origins.items()]
+            for key, (generation, offset, metadata) in commits.items():
+                if key in assigned and self.is_current(key, generation):
+                    own.append(TopicPartition(*key, offset, metadata))
+            if own:
+                _answers(lambda offsets, _: self._consumer.commit(offsets=offsets, asynchronous=False), own)
+        except KafkaException as error:
+            self.trouble = error.args[0].str()
+            if error.args[0].code() == KafkaError.OFFSET_METADATA_TOO_LARGE:
+                self.metadata_bytes //= 2
+            return False
+        self._recorded.update(assigned)
+        return True
+
+    def _rewind(self, partition: Partition, commit: Commit) -> bool:
+        """If Kafka has deleted that offset, reading goes on at the earliest, and the gap is reported as any other."""
+        try:
+            oldest = self._edges([partition], OFFSET_BEGINNING)[partition]
+            if not (self._commit({partition: commit}) and self.is_current(partition, commit.generation)):
                 return False
+            self._consumer.seek(TopicPartition(*partition, max(commit.offset, oldest)))
         except KafkaException as error:
             self.trouble = error.args[0].str()
             return False
-        self._recorded.update(assigned)
+        self._begin_generation(partition)
         return True
 
     def _unrecorded_origins(self, partitions: set[Partition]) -> dict[Partition, int]:
@@ -258,11 +308,15 @@ class Topic:
         return _offsets(self._observer.offsets_for_times, [TopicPartition(*key, edge) for key in partitions])
 
 
-def _offsets(ask: Callable[..., list[TopicPartition]], partitions: list[TopicPartition]) -> dict[Partition, int]:
+def _answers(ask: Callable[..., list[TopicPartition]], partitions: list[TopicPartition]) -> list[TopicPartition]:
     answers = ask(partitions, _BROKER_S) if partitions else []
     if error := next((each.error for each in answers if each.error), None):
         raise KafkaException(error)
-    return {_key(each): each.offset for each in answers}
+    return answers
+
+
+def _offsets(ask: Callable[..., list[TopicPartition]], partitions: list[TopicPartition]) -> dict[Partition, int]:
+    return {_key(each): each.offset for each in _answers(ask, partitions)}
 
 
 def _key(partition: TopicPartition) -> Partition:

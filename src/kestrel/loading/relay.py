@@ -6,6 +6,8 @@ again after a crash or a rebalance. Their events then count as duplicates.
 
 Events that the cluster doesn't take wait apart, with the later ones of their advertisers, and have requests of their
 own. The others go on, though their offsets can't be committed meanwhile.
+
+Each commit carries the marks of the events before it. If the cluster has lost one, the partition is rewound.
 """
 
 import asyncio
@@ -14,27 +16,31 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
 from confluent_kafka import Message
+from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from kestrel.client.backoff import Backoff
-from kestrel.client.delivery import Parcel
+from kestrel.client.delivery import Parcel, Rejection
 from kestrel.client.errors import may_pass
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
+from kestrel.client.witness import Witness, read_marks
 from kestrel.errors import Invalid, KestrelError
 from kestrel.limits import EVENTS_IN_BODY, MIB
-from kestrel.loading.kafka import Partition, Stretch, Topic
+from kestrel.loading.deferring import Deferring
+from kestrel.loading.kafka import Commit, Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.messages import Gate, is_binary, to_events
+from kestrel.loading.offsets import UNREADABLE_MESSAGES, Offsets
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Integers, Reject
@@ -52,6 +58,9 @@ PAUSE_AFTER_S = 1.0
 """Pausing drops what was fetched ahead, so a short wait for the cluster is sat out instead."""
 COMMIT_EVERY_S = 1.0
 LAST_SENDS_S = 10.0
+_OUT_OF_RANGE = "time is older than retention", "time lies among minutes"
+"""Such events were read well. A topic may begin with any number of them."""
+_FIRST_MARK = ", where this group's marks begin. If it had read earlier messages, those may be lost too"
 
 
 @dataclass
@@ -62,6 +71,10 @@ class Totals:
     rejected: int = 0
     skipped: int = 0
     """Offsets that Kafka deleted before they were read."""
+    rewound: int = 0
+    """Offsets that are read again, since the cluster had lost their events."""
+    retried: int = 0
+    """Rejected events that the cluster has taken after all."""
 
 
 @dataclass(slots=True)
@@ -69,10 +82,14 @@ class _Span:
     """Messages of one partition whose offsets are committed together."""
 
     partition: Partition
+    generation: int
     following: int
     messages: int
     refused: int = 0
     """How many of their events wait for another try."""
+    has_valid: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
+    has_invalid: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
+    """For each message of its stretch, whether it has such an event."""
 
 
 class _Origin(NamedTuple):
@@ -108,6 +125,21 @@ def _hold_back(pieces: list[_Piece], edges: list[int], index: int) -> _Origin:
     origin = _origin(pieces, edges, index)
     origin.span.refused += 1
     return origin._replace(message=None)
+
+
+def _is_invalid(rejection: Rejection) -> bool:
+    return not (rejection.temporary or rejection.reason.startswith(_OUT_OF_RANGE))
+
+
+def _note_validity(pieces: list[_Piece], edges: list[int], parcel: Parcel) -> None:
+    """Once a request's answer has come. A busy gateway refuses events unread."""
+    invalid = {each.index or 0 for each in parcel.delivery.rejected if _is_invalid(each)}
+    invalid.update(index for index, event in zip(parcel.indexes, parcel.unsent(), strict=True) if event[:1] != b"{")
+    is_invalid = np.zeros(edges[-1], np.bool_)
+    is_invalid[list(invalid)] = True
+    for piece, (start, end) in zip(pieces, pairwise(edges), strict=True):
+        piece.span.has_invalid[piece.sources[is_invalid[start:end]]] = True
+        piece.span.has_valid[piece.sources[~is_invalid[start:end]]] = True
 
 
 def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
@@ -168,7 +200,10 @@ class Relay:
         self._spans: dict[Partition, deque[_Span]] = {}
         """Those that have been sent, from the first with a refused event."""
         self._changed = asyncio.Condition()
-        self._durable: dict[Partition, int] = {}
+        self._offsets: dict[Partition, Offsets] = {}
+        self._committing = asyncio.Lock()
+        self._witness, self._deferring = Witness(transport), Deferring(transport, rejects.path)
+        self._unreadable: Invalid | None = None
         self._last_rejected: Message | None = None
 
     @property
@@ -187,16 +222,25 @@ class Relay:
 
     async def run(self, stop: asyncio.Event) -> None:
         try:
+            self._deferring.resume()
             async with task_group() as tasks:
-                work = [self._keep_committing, *[self._keep_sending, self._keep_retrying] * self._concurrency]
+                work = [
+                    self._keep_committing,
+                    self._keep_checking,
+                    *[self._keep_sending, self._keep_retrying] * self._concurrency,
+                ]
                 helpers = [tasks.create_task(each()) for each in (self._keep_learning, *work)]
                 error = await self._read(stop)
                 await self._until(self._is_idle, LAST_SENDS_S)
                 for task in helpers:
                     task.cancel()
         finally:
-            await self._commit()
-        if error and (self._durable or not self._is_idle()):
+            try:
+                await self._commit()
+            finally:
+                await self._deferring.close()
+        error = error or self._unreadable
+        if error and (any(each.is_due for each in self._current().values()) or not self._is_idle()):
             raise Invalid(f"{error}. Earlier messages are not committed either, so first run this again")
         if error:
             raise error
@@ -228,7 +272,7 @@ class Relay:
         """Returns why it can't go on, if so. What it has read until then is still to be sent."""
         held: list[tuple[Partition, Stretch]] = []
         error = None
-        while not (stop.is_set() or error):
+        while not (stop.is_set() or error or self._unreadable):
             if not self.paused:
                 await self._until(self._has_room, PAUSE_AFTER_S)
             lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
@@ -236,9 +280,9 @@ class Relay:
             stretches = await self._topic.poll(self.paused)
             error = _cut_at_binary(stretches) or self._topic.unreadable
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
-            self._durable = {
-                key: each.began_at for key, each in stretches.items() if each.began_at >= 0
-            } | self._durable
+            for key, each in stretches.items():
+                if each.began_at >= 0:
+                    self._offsets[key] = Offsets(each.generation, each.began_at)
             self.gate.add(message.value() or b"" for each in stretches.values() for message in each.messages)
             held += stretches.items()
             if held and self._mapping.make_ids and self._topic.cluster is None:
@@ -264,18 +308,22 @@ class Relay:
         names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
         events = to_events(values, self._mapping, names)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
-        pieces = []
+        pieces, spans = [], []
         starts = events.lines.searchsorted(edges)
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
             batches = [*own.batches(BODY_BYTES)] or [own]
-            span = _Span(key, stretch.following, len(stretch.messages))
+            spans.append(span := _Span(key, stretch.generation, stretch.following, len(stretch.messages)))
+            span.has_valid, span.has_invalid = np.zeros((2, span.messages), np.bool_)
             pieces += [_Piece(span, bytes(each.ndjson), stretch, each.lines) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
         owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
-        rejects = zip(owners.tolist(), events.rejects, strict=True)
-        return pieces, [(stretches[owner][0], messages[reject.line], reject.reason) for owner, reject in rejects]
+        rejects = []
+        for owner, reject in zip(owners.tolist(), events.rejects, strict=True):
+            spans[owner].has_invalid[reject.line - edges[owner]] = True
+            rejects.append((spans[owner].partition, messages[reject.line], reject.reason))
+        return pieces, rejects
 
     def _pile(self, pieces: list[_Piece], rejects: list[tuple[Partition, Message, str]]) -> None:
         for each in rejects:
@@ -317,11 +365,13 @@ class Relay:
                 others = self._refused.join(events, hold_back)
                 parcel.body, parcel.indexes = b"\n".join([events[index] for index in others]), others
             await self._announce()
-            await self._get_answer(parcel, partial(_origin, pieces, edges), hurried=True)
+            await self._get_answer(parcel, [each.span for each in pieces], partial(_origin, pieces, edges), True)
+            _note_validity(pieces, edges, parcel)
             left = zip(parcel.unsent(), map(hold_back, parcel.indexes), strict=True)
             self._refused.add(left, time.monotonic() + (0 if parcel.is_cut_short else parcel.retry_after))
             for piece in pieces:
                 if piece.ends_stretch:
+                    self._count_invalid(piece.span, piece.stretch)
                     self._note_sent(piece.span)
             del self._sending[parcel]
             await self._announce()
@@ -333,7 +383,7 @@ class Relay:
                 await asyncio.sleep(RETRY_LOOK_S)
                 continue
             parcel, origins = Parcel.of([held.event for held in taken]), [held.origin for held in taken]
-            await self._get_answer(parcel, origins.__getitem__)
+            await self._get_answer(parcel, [each.span for each in origins], origins.__getitem__)
             ended = self._refused.settle(taken, parcel.indexes, time.monotonic(), parcel.retry_after, parcel.timed_out)
             for held in ended:
                 held.origin.span.refused -= 1
@@ -341,9 +391,11 @@ class Relay:
                 self._advance(partition)
             await self._announce()
 
-    async def _get_answer(self, parcel: Parcel, origin_of: Callable[[int], _Origin], hurried: bool = False) -> None:
+    async def _get_answer(
+        self, parcel: Parcel, spans: list[_Span], origin_of: Callable[[int], _Origin], hurried: bool = False
+    ) -> None:
         """Tries until a gateway names each event's outcome. The parcel keeps those that were not taken."""
-        backoff = Backoff()
+        backoff, sent_at = Backoff(), time.monotonic()
         while parcel.indexes and not parcel.answered:
             await parcel.attempt(self._transport, patient=True, hurried=hurried)
             if parcel.obstacle:
@@ -357,12 +409,46 @@ class Relay:
                 self._add_reject(span.partition, Reject(offset, rejection.reason, content))
             else:
                 self._reject(span.partition, message, rejection.reason)
+        self._deferring.add([each.event for each in parcel.delivery.rejected if each.temporary])
+        if seen := read_marks(parcel.marks):
+            self._witness.note(seen, sent_at)
+            for span in {(each.partition, each.generation): each for each in spans}.values():
+                if offsets := self._offsets_of(span):
+                    offsets.note(seen)
         self.totals.saved += parcel.delivery.saved
         self.totals.pending += parcel.delivery.pending
 
+    def _count_invalid(self, span: _Span, stretch: Stretch) -> None:
+        """Many messages in a row without a valid event mean wrong flags or another format, so they must stay unread."""
+        if (offsets := self._offsets_of(span)) is None:
+            return
+        if span.has_invalid.any():
+            for message, has_valid, has_invalid in zip(stretch.messages, span.has_valid, span.has_invalid, strict=True):
+                if has_valid:
+                    offsets.note_valid()
+                elif has_invalid:
+                    offsets.note_invalid(message.offset() or 0)
+        elif span.has_valid.any():
+            offsets.note_valid()
+        if offsets.is_unreadable and not self._unreadable:
+            self._unreadable = Invalid(
+                f"none of {UNREADABLE_MESSAGES:,} messages in a row, from offset {offsets.invalid_from} of "
+                f"{span.partition}, has a valid event, so they are not committed; {self._rejects.path} has the reasons. "
+                "Only JSON can be read, not Avro or Protobuf. Mend the flags, or produce their events again and move "
+                "the group's offset past them"
+            )
+
+    def _offsets_of(self, span: _Span) -> Offsets | None:
+        offsets = self._offsets.get(span.partition)
+        return offsets if offsets and offsets.generation == span.generation else None
+
+    def _current(self) -> dict[Partition, Offsets]:
+        return {key: each for key, each in self._offsets.items() if self._topic.is_current(key, each.generation)}
+
     def _note_sent(self, span: _Span) -> None:
         spans = self._spans.setdefault(span.partition, deque())
-        if spans and not span.refused:  # Otherwise they would pile up behind one refused event.
+        # They are joined, or they would pile up behind one refused event.
+        if spans and not span.refused and spans[-1].generation == span.generation:
             spans[-1].following, spans[-1].messages = span.following, spans[-1].messages + span.messages
         else:
             spans.append(span)
@@ -372,7 +458,8 @@ class Relay:
         spans = self._spans.get(partition)
         while spans and not spans[0].refused:
             self.totals.messages += (span := spans.popleft()).messages
-            self._durable[partition] = span.following
+            if offsets := self._offsets_of(span):
+                offsets.durable = span.following
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
@@ -391,15 +478,58 @@ class Relay:
 
     async def _commit(self) -> None:
         """A commit erases the evidence that messages were deleted unread, so it waits until that is recorded."""
-        offsets = dict(self._durable)
-        if (deleted := await self._topic.find_deleted()) is None:
-            return
-        for partition, lost in deleted:
+        async with self._committing:
+            self.totals.retried = self._deferring.taken
+            await self._take_earlier_marks()
+            due = {key: each for key, each in self._current().items() if each.is_due}
+            commits = {key: self._commit_for(each) for key, each in due.items() if each.has_earlier_spans}
+            for key in commits:
+                due[key].committed = None
+            if not await self._report_deleted() or not commits:
+                return
+            await asyncio.to_thread(self._rejects.sync)
+            if await self._deferring.sync() and await self._topic.commit(commits):
+                for key, commit in commits.items():
+                    due[key].committed = commit.offset
+
+    def _commit_for(self, offsets: Offsets) -> Commit:
+        metadata = offsets.metadata(self._witness.settled, self._topic.metadata_bytes)
+        return Commit(offsets.generation, offsets.committable, metadata)
+
+    async def _take_earlier_marks(self) -> None:
+        if new := {key: each for key, each in self._current().items() if not each.has_earlier_spans}:
+            for key, metadata in (await self._topic.metadata(new) or {}).items():
+                new[key].take_earlier(metadata)
+                self._witness.ask_soon()
+
+    async def _report_deleted(self) -> bool:
+        """False if the brokers can't say yet."""
+        deleted = await self._topic.find_deleted()
+        for partition, lost in deleted or ():
             reason = f"Kafka deleted the offsets {lost.start:,} to {lost[-1]:,} before they were read"
             self._rejects.add(str(partition), [Reject(lost.start, reason, "")])
             self._warn(f"{partition}: {reason}, so up to {len(lost):,} messages are not counted; raise its retention")
             self.totals.skipped += len(lost)
-        if offsets:
-            await asyncio.to_thread(self._rejects.sync)
-            if await self._topic.commit(offsets):
-                self._durable = {key: offset for key, offset in self._durable.items() if offsets.get(key) != offset}
+        return deleted is not None
+
+    async def _keep_checking(self) -> None:
+        while True:
+            if self._witness.is_due:
+                spans = [marks for each in self._current().values() for _, marks in each.spans]
+                if lost := await self._witness.find_lost(spans):
+                    async with self._committing:
+                        await self._rewind(lost)
+            await asyncio.sleep(RETRY_LOOK_S)
+
+    async def _rewind(self, lost: set[str]) -> None:
+        """If one fails, its marks stay, and the next check finds them again."""
+        if not await self._report_deleted():
+            return
+        for key, offsets in self._current().items():
+            before = offsets.without(lost) if offsets.has_earlier_spans else None
+            if before and await self._topic.rewind(key, self._commit_for(before)):
+                self.totals.rewound += offsets.durable - before.durable
+                self._warn(
+                    f"{key}: the cluster has lost events that it had acknowledged; going back from offset "
+                    f"{offsets.durable:,} to {before.durable:,}" + ("" if before.spans else _FIRST_MARK)
+                )

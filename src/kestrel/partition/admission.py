@@ -48,14 +48,14 @@ class Admitted(NamedTuple):
     reason: str = ""
     kept_ms: int = 0
 
-    def result(self, pending: NDArray[np.bool_] | None, position: int, time: int) -> Result:
+    def result(self, pending: NDArray[np.bool_] | None, position: int, time: int, run: int = 0) -> Result:
         """The answer to the gateway, once the written events have been folded."""
         outcomes = self.outcomes
         if pending is not None and pending.any():
             outcomes = np.zeros(self.written, np.uint8) if outcomes is None else outcomes
             outcomes[np.flatnonzero(outcomes == Outcome.SAVED)[pending]] = Outcome.PENDING
         codes = b"" if outcomes is None else outcomes.tobytes()
-        return Result("done", codes, position, time, self.reason, self.kept_ms)
+        return Result("done", codes, position, time, self.reason, self.kept_ms, run)
 
 
 class Terms(NamedTuple):

@@ -140,7 +140,7 @@ class Intake:
             self._append(leader, now, time, group)
         return exempted
 
-    def folded(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
+    def folded(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float, run: int = 0) -> None:
         """`began` is when folding this entry did."""
         if not self._written:
             return
@@ -159,7 +159,7 @@ class Intake:
             self.bytes -= part.size
             self._credits.saved(session.peer, part.size, part.waited_s + now - arrived, now)
             own = None if pending is None else pending[start : start + admitted.written]
-            self.answer(submission, admitted.result(own, entry.last, entry.time))
+            self.answer(submission, admitted.result(own, entry.last, entry.time, run))
             start += admitted.written
         if metrics.is_sampled():
             first = parts[0][1]

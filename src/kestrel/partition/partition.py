@@ -41,6 +41,7 @@ from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
+from kestrel.timeline.pauses import run_of
 from kestrel.timeline.records import (
     Adopted,
     Configure,
@@ -526,7 +527,8 @@ class Partition:
                 if following and not following.accepting and entry.last == self.timeline.position:
                     self._disown(entry)
                 elif self.intake.bytes and self.fold:
-                    self.intake.folded(entry, outcome, began, now)
+                    run = run_of(self.timeline.pauses) if self.timeline.level >= 7 else 0
+                    self.intake.folded(entry, outcome, began, now, run)
         else:
             for observer in list(self.observers):
                 observer(outcome)

@@ -16,7 +16,7 @@ from kestrel.log.grace import Grace
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
 from kestrel.net.session import Session
-from kestrel.partition import receipts
+from kestrel.partition import marks, receipts
 from kestrel.partition.gathering import Gathering
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
@@ -79,6 +79,7 @@ class Replication:
         node.network.listen(Bundle, self._receive)
         node.network.converse(Submit, self.submit)
         node.network.handle(Archived, self._archived)
+        node.network.handle(marks.CheckClaims, lambda request: marks.check(node, request))
         node.network.handle(layouts.AskLayout, self._layout)
         node.network.handle(AskLogEnd, self._log_end)
         node.network.handle(unreached.Knock, self._knocked)

@@ -146,6 +146,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     through = max(after, end.position)
     # A home that has forgotten a step has gone back, even if nothing else shows it.
     dropped = request.stripe.lost_by_dropping(state.timeline.archived)
+    pauses = tuple(each for each in state.timeline.pauses if each.position <= through)
     stretch = Stretch(
         partition.number,
         after,
@@ -156,6 +157,8 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
         broken=broken or bool(dropped),
         late_hours=state.late_hours(start.position, through),
+        is_trusted=bool(partition.lost_until) and state.timeline.level >= 7,
+        pauses=() if pauses == request.stripe.pauses else pauses,
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)

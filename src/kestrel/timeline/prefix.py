@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from typing import Annotated
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from kestrel.timeline.absences import Absence, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
+from kestrel.timeline.pauses import Pauses
 from kestrel.timeline.revisions import Revisions
 from kestrel.timeline.spans import Span
 from kestrel.timeline.stripes import Barrier, Following, Lineage, Spread
@@ -150,6 +152,7 @@ class Prefix(Struct):
     """A log time at or after the last range in `lost`."""
     forgot_at: int = 0
     """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
+    pauses: Annotated[Pauses, levels.Since(7)] = ()
 
     @property
     def table(self) -> FileTable:

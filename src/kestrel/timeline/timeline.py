@@ -5,7 +5,7 @@ from typing import Any
 
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS
-from kestrel.timeline import checkpoint, records
+from kestrel.timeline import checkpoint, pauses, records
 from kestrel.timeline.effects import (
     archiving,
     backups,
@@ -98,12 +98,16 @@ class Timeline(Prefix):
         if is_skip := entry.count > 1 and not entry.events and not entry.payload:
             self.lost.append((entry.position - 1, entry.last))
             self.lost_at = 0
+            self.pauses = tuple(each for each in self.pauses if each.position < entry.position)
             # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
             self.closings = [Closing(each.until, min(each.through, entry.position - 1)) for each in self.closings]
             if self.following:  # Until its home has checked that no gathered record is gone.
                 self.following.accepting = False
         if self.lost and not self.lost_at and self.level >= 6:
             self.lost_at = entry.time
+        if entry.time - self.time >= pauses.LEAST_MS and self.level >= 7:
+            pause = pauses.Pause(entry.position, entry.time, entry.time - self.time)
+            self.pauses = pauses.with_pause(self.pauses, pause)
         self.position, self.time = entry.last, entry.time
         if is_skip:
             stripes.undo_openings(self, entry.position - 1)

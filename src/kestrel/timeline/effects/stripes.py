@@ -39,6 +39,7 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
             recount_all(timeline)
         stripe.gathered, stripe.barrier = stretch.through, stretch.barrier or stripe.barrier
         stripe.lost += stretch.lost
+        stripe.is_trusted, stripe.pauses = stripe.is_trusted or stretch.is_trusted, stretch.pauses or stripe.pauses
     if events:
         size = max(len(record.counts) + len(record.pending or b""), *(each.size for each in stretches))
         ends = tuple((each.through, each.events) for each in stretches[-len(spread.stripes) :])

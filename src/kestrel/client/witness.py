@@ -1,0 +1,185 @@
+"""Keeps the marks of acknowledged events, and finds out whether the cluster has lost any. See `docs/marks.md`."""
+
+import logging
+import math
+import random
+import time
+from collections.abc import Iterable, Iterator, Sequence, Set
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from kestrel import marks
+from kestrel.client.errors import may_pass
+from kestrel.client.transport import Request, Transport
+from kestrel.errors import Invalid, KestrelError, Unavailable
+from kestrel.marks import MARKS_IN_CHECK, Verdict
+
+log = logging.getLogger("kestrel.client")
+
+EVERY_S = 15.0
+"""A sender that sees nothing change asks about this often, since it may get no answers from the log that went back."""
+SOONEST_S = 1.0
+_CHECK_CHARACTERS = 16_000
+_SKIP_BITS = 31
+"""A log that skips positions skips at least twice as many as these bits count."""
+_CLOSE_MS = 60_000
+
+Run = tuple[str, int, int, int]
+"""A cluster, a log, its run and its position's high bits. Within one, a surviving position vouches for lower ones."""
+
+
+class Seen(NamedTuple):
+    """A mark, read once for all who keep it."""
+
+    text: str
+    time: int
+    positions: list[tuple[Run, int]]
+
+
+def read_marks(texts: Iterable[str]) -> list[Seen]:
+    """Leaves out what is not a mark that this release can read."""
+    found = []
+    for text in texts:
+        with suppress(Invalid):
+            cluster, at, places = marks.read(text)
+            found.append(Seen(text, at, [((cluster, n, run, end >> _SKIP_BITS), end) for n, run, end in places]))
+    return found
+
+
+class Marks:
+    """Of the marks that were added, the highest of each run. The newest alone would hide a loss before it."""
+
+    def __init__(self, seen: Iterable[Seen] = ()) -> None:
+        self.highest: dict[Run, tuple[int, Seen]] = {}
+        self.time = 0
+        """The latest mark's."""
+        self.add(seen)
+
+    def add(self, seen: Iterable[Seen]) -> None:
+        for mark in seen:
+            self.time = max(self.time, mark.time)
+            for run, position in mark.positions:
+                if run not in self.highest or position > self.highest[run][0]:
+                    self.highest[run] = position, mark
+
+    def merge(self, other: "Marks") -> None:
+        self.time = max(self.time, other.time)
+        for run, found in other.highest.items():
+            if run not in self.highest or found[0] > self.highest[run][0]:
+                self.highest[run] = found
+
+    def texts(self) -> list[str]:
+        """The oldest first."""
+        times = {mark.text: mark.time for _, mark in self.highest.values()}
+        return sorted(times, key=times.__getitem__)
+
+    def ended_runs(self) -> set[Run]:
+        """Those after which the same log has a higher position."""
+        last = {run[:2]: run for run in sorted(self.highest, key=lambda run: self.highest[run][0])}
+        return self.highest.keys() - last.values()
+
+    def forget(self, runs: Iterable[Run]) -> None:
+        for run in runs:
+            self.highest.pop(run, None)
+
+    def has_any(self, texts: Set[str]) -> bool:
+        return any(mark.text in texts for _, mark in self.highest.values())
+
+
+def cheapest_merge(spans: Sequence[Marks]) -> int:
+    """Of spans in the order of time, the first of the two neighbours that are shortest for their age."""
+
+    def share(index: int) -> float:
+        began, ended = spans[index - 1].time if index else 0, spans[index + 1].time
+        return (ended - began) / (max(0, spans[-1].time - ended) + _CLOSE_MS)
+
+    return min(range(len(spans) - 1), key=share)
+
+
+class _Verdicts(msgspec.Struct):
+    marks: list[Verdict]
+
+
+class Witness:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._latest: dict[tuple[str, int], tuple[Run, int, float]] = {}
+        """For each cluster and log: the run of its last mark, the highest position in that, and when that came."""
+        self._checked_at = self._due_at = -math.inf
+        self._failures = 0
+        self.settled: set[Run] = set()
+        """Runs that were still whole after they had ended. A loss of one would take the log's later runs too."""
+
+    @property
+    def is_due(self) -> bool:
+        return time.monotonic() >= self._due_at
+
+    def note(self, seen: Iterable[Seen], sent_at: float) -> None:
+        """Asks soon if a log has a new run, or if its position is not beyond one that was known before `sent_at`."""
+        now = time.monotonic()
+        for run, position in (each for mark in seen for each in mark.positions):
+            known_run, highest, noted_at = self._latest.get(run[:2], (None, 0, 0.0))
+            if run != known_run or (position <= highest and noted_at < sent_at):
+                self.ask_soon()
+            elif position <= highest:
+                continue
+            self._latest[run[:2]] = run, position, now
+
+    def ask_soon(self) -> None:
+        self._due_at = min(self._due_at, self._checked_at + SOONEST_S)
+
+    def ask_now(self) -> None:
+        self._due_at = -math.inf
+
+    async def find_lost(self, spans: Sequence[Marks]) -> set[str]:
+        """Those of the spans' marks that the cluster has lost. If it can't say, the next check is due sooner."""
+        self._checked_at = time.monotonic()
+        self._due_at = self._checked_at + EVERY_S * random.uniform(0.5, 1)
+        whole, texts = Marks(), []
+        for span in spans:
+            whole.merge(span)
+        ended = whole.ended_runs()
+        self.settled &= ended
+        self._latest = {key: each for key, each in self._latest.items() if each[0] in whole.highest}
+        whole.forget(self.settled)
+        verdicts = await self._ask(whole.texts())
+        if Verdict.LOST in verdicts.values():
+            texts = [text for span in spans for text in span.texts()]
+            verdicts = await self._ask([*dict.fromkeys(texts)])
+            self.settled.clear()
+        else:
+            self.settled |= {
+                run for run in ended - self.settled if verdicts[whole.highest[run][1].text] is Verdict.KEPT
+            }
+        self._failures = self._failures + 1 if Verdict.UNKNOWN in verdicts.values() or texts else 0
+        if self._failures:
+            self._due_at = min(self._due_at, time.monotonic() + SOONEST_S * min(self._failures, EVERY_S))
+        return {text for text, verdict in verdicts.items() if verdict is Verdict.LOST}
+
+    async def _ask(self, texts: list[str]) -> dict[str, Verdict]:
+        verdicts = dict.fromkeys(texts, Verdict.UNKNOWN)
+        try:
+            for some in _in_requests(texts):
+                request = Request("POST", "/v1/marks", body=msgspec.json.encode({"marks": some}))
+                reply = await self._transport.call(request, 0.0)
+                try:
+                    verdicts |= zip(some, msgspec.json.decode(reply.body, type=_Verdicts).marks, strict=True)
+                except ValueError:
+                    raise Unavailable(f"{reply.gateway} did not answer about marks; is it a Kestrel gateway?") from None
+        except (KestrelError, OSError) as error:  # A revoked token stops the sender only once it has events to send.
+            log.log(logging.DEBUG if may_pass(error) else logging.WARNING, "can't check marks: %s", error)
+        return verdicts
+
+
+def _in_requests(texts: list[str]) -> Iterator[list[str]]:
+    some, size = list[str](), 0
+    for text in texts:
+        if some and (len(some) == MARKS_IN_CHECK or size + len(text) > _CHECK_CHARACTERS):
+            yield some
+            some, size = [], 0
+        some.append(text)
+        size += len(text)
+    if some:
+        yield some

@@ -1,0 +1,67 @@
+"""A consumer's events that were rejected for a cause that may pass. A sender tries them again from a queue on disk.
+
+So their offsets can be committed. Otherwise one misspelt type would have each restart read hours of messages again.
+"""
+
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+from kestrel.client.sender import AsyncSender
+from kestrel.client.transport import Transport
+from kestrel.errors import Conflict, Invalid, KestrelError
+from kestrel.limits import MIB
+
+BUFFER_BYTES = 256 * MIB
+_CLOSE_S = 2.0
+
+
+class Deferring:
+    def __init__(self, transport: Transport, rejects: Path) -> None:
+        """Its queue lies beside the file of rejects. Beside a pipe or a terminal, it is in memory."""
+        is_file = not rejects.is_symlink() and (rejects.is_file() or not rejects.exists())
+        self._transport, self._folder = transport, Path(f"{rejects}.retry") if is_file else None
+        self._senders: list[AsyncSender] = []
+
+    @property
+    def taken(self) -> int:
+        """How many the cluster has taken after all."""
+        stats = [each.stats for each in self._senders]
+        return sum(each.saved + each.pending - each.resent for each in stats)
+
+    def resume(self) -> None:
+        """Takes over the queues of consumers that have ended."""
+        for queue in sorted(self._folder.glob("[0-9]*")) if self._folder else ():
+            with suppress(Conflict):
+                self._open(queue)
+
+    def add(self, events: Sequence[bytes]) -> None:
+        """One that finds no room is left to the file of rejects."""
+        for number in count() if events and not self._senders else ():
+            with suppress(Conflict):  # Consumers that share a folder each have a queue of their own.
+                self._open(self._folder and self._folder / str(number))
+                break
+        for event in events:
+            with suppress(Invalid):  # It has another flaw too.
+                self._senders[0].offer(event)
+
+    async def sync(self) -> bool:
+        return all([await each.sync() for each in self._senders])
+
+    async def close(self) -> None:
+        for each in self._senders:
+            with suppress(KestrelError):  # The file of rejects has them all.
+                await each.close(_CLOSE_S)
+
+    def _open(self, queue: Path | None) -> None:
+        sender = AsyncSender(
+            self._transport,
+            _CLOSE_S,
+            on_rejected=lambda _: None,
+            queue_dir=queue,
+            rejects=os.devnull,
+            buffer_bytes=BUFFER_BYTES,
+        )
+        self._senders.append(sender)
