@@ -41,7 +41,8 @@ def test_the_metadata_fits_and_a_rewind_never_falls_short(seed, logs):
         places = {(log, 1): second * 1000 + log for log in range(logs)}
         history.note(read_marks([marks.write("f" * 12, second * 10_000, places) + ".signature"]))
         history.durable = second
-        assert len(metadata := history.metadata()) <= offsets.METADATA_BYTES
+        metadata = history.metadata()
+        assert len(metadata) <= offsets.METADATA_BYTES
     (later := Offsets(2, second)).take_earlier(metadata)
     for kept in dice.sample(range(second), 10):
         texts = [text for _, each in later.spans for text in each.texts()]

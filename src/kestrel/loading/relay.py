@@ -433,7 +433,7 @@ class Relay:
         if offsets.is_unreadable and not self._unreadable:
             self._unreadable = Invalid(
                 f"none of {UNREADABLE_MESSAGES:,} messages in a row, from offset {offsets.invalid_from} of "
-                f"{span.partition}, has a valid event, so they are not committed; {self._rejects.path} has the reasons. "
+                f"{span.partition}, has a valid event, so they are not committed; {self._rejects.path} says why. "
                 "Only JSON can be read, not Avro or Protobuf. Mend the flags, or produce their events again and move "
                 "the group's offset past them"
             )
