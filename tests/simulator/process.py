@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 from collections import Counter
 from functools import partial
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -37,7 +38,7 @@ from tests.simulator.loop import OWNER
 class Process:
     full = closed = ""
     fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow or self.wal.disk.hung else Fitness.FIT)
-    api = None
+    api, config = None, SimpleNamespace(archive=None)
     leading, lead, warm_up, recount = Node.leading, Node.lead, Node.warm_up, Node.recount
 
     def __init__(self, world, name):
