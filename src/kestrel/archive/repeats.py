@@ -13,12 +13,13 @@ from kestrel.counting.epoch import Schedule
 from kestrel.counting.identities import BY_ID, Identity, identity_ranges, keys_under, own_ranges
 from kestrel.counting.ids import Ids
 from kestrel.counting.text import Keys, Mask
+from kestrel.resources import total_memory
 from kestrel.settings import Settings
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
 _STRIDE = 2**16
-_KEPT_BYTES, _KEPT_PARTS = 2**28, 64
+_KEPT_BYTES, _KEPT_PARTS = min(2**28, total_memory() // 16), 64
 """The ids of row groups of that size in all stay in memory for a second pass, and their files stay open."""
 
 

@@ -1,6 +1,7 @@
 """What a replay does to each advertiser's added types and sums, as rows that add up. For a worker."""
 
 from collections.abc import Sequence
+from operator import add
 
 import numpy as np
 from msgspec.structs import replace
@@ -36,5 +37,5 @@ def with_types(
         for (advertiser, campaign), values in zip(map(split_key, rows.keys), padded.T.tolist(), strict=True):
             for name in ("", campaign) if campaign in restated.campaigns.get(advertiser, ()) else ("",):
                 own = types.setdefault(advertiser, {}).setdefault(name, {})
-                own[part] = tuple(map(sum, zip(own.get(part, [0] * 2 * _WIDTH), values, strict=True)))
+                own[part] = tuple(map(add, own.get(part, [0] * 2 * _WIDTH), values))
     return replace(restated, types=types)

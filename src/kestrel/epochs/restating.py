@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import chain, islice, zip_longest
+from operator import add
 from typing import Any
 
 from msgspec.structs import replace
@@ -53,7 +54,7 @@ def restate_with_later(
 
 
 def _sum(one: tuple[int, ...], other: tuple[int, ...]) -> tuple[int, ...]:
-    return tuple(map(sum, zip(one, other, strict=True)))
+    return tuple(map(add, one, other))
 
 
 def compare_totals(

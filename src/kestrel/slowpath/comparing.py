@@ -9,10 +9,10 @@ import numpy as np
 
 from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.comparable import WIDTH, comparable
-from kestrel.archive.series import ALL_KEYS, Series, in_space, run_starts, split_key
+from kestrel.archive.series import ALL_KEYS, Integers, Series, in_space, run_starts, split_key
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.schedule import replay_end
-from kestrel.counting.spaces import COUNT_NAMES, MARK, split_space
+from kestrel.counting.spaces import COUNT_NAMES
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
 from kestrel.timeline.files import FileRef, visible
@@ -50,28 +50,36 @@ class _Totals:
         self._sums[own, side] += np.add.reduceat(rows.values, run_starts(rows.key), axis=1).T
         self._is_present[own, side] = True
         if held > HELD_KEYS:
-            self._drop_last_quarter()
+            self._drop_later_half()
 
-    def _drop_last_quarter(self) -> None:
-        names = [key if key < MARK else split_space(key)[1] for key in self._places]
-        ordered = sorted(set(names))
-        if len(ordered) > 1:
-            self.high = ordered[len(ordered) * 3 // 4]
-            kept = [name < self.high for name in names]
-            keys = [key for key, is_kept in zip(self._places, kept, strict=True) if is_kept]
-            self._sums, self._is_present = self._sums[: len(kept)][kept], self._is_present[: len(kept)][kept]
+    def _drop_later_half(self) -> None:
+        """Of the space that has the most keys, and the same campaigns of the others."""
+        keys, places = self._sorted()
+        by_space = list(_numbered(keys, places[np.newaxis]).by_space())
+        if len(names := max((rows.keys for _, rows in by_space), key=len)) > 1:
+            self.high = names[len(names) // 2]
+            kept = [(space, rows.within((self.low, self.high))) for space, rows in by_space]
+            places = np.concatenate([rows.values[0] for _, rows in kept])
+            self._sums, self._is_present = self._sums[places], self._is_present[places]
+            keys = [space.prefix + name for space, rows in kept for name in rows.keys]
             self._places = defaultdict(count(len(keys)).__next__, zip(keys, count()))
 
-    def sides(self) -> tuple[Series, Series]:
+    def _sorted(self) -> tuple[list[bytes], Integers]:
         keys = sorted(self._places)
-        order = np.fromiter(map(self._places.__getitem__, keys), np.int64, len(keys))
+        return keys, np.fromiter(map(self._places.__getitem__, keys), np.int64, len(keys))
+
+    def sides(self) -> tuple[Series, Series]:
+        keys, places = self._sorted()
         served, staged = (
-            Series(keys, np.arange(len(keys)), np.zeros(len(keys), np.int64), self._sums[order, side].T).take(
-                np.flatnonzero(self._is_present[order, side])
-            )
+            _numbered(keys, self._sums[places, side].T).take(np.flatnonzero(self._is_present[places, side]))
             for side in (0, 1)
         )
         return served, staged
+
+
+def _numbered(keys: list[bytes], values: Integers) -> Series:
+    """One row for each key, at minute 0."""
+    return Series(keys, np.arange(len(keys)), np.zeros(len(keys), np.int64), values)
 
 
 def totals_by_campaign(store: FileStore, shown: Sequence[Shown], basic: bool = True) -> Iterator[tuple[Series, Series]]:
