@@ -18,6 +18,7 @@ from kestrel.billing.books import Invoice, View, ids_by_period
 from kestrel.errors import Expired
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.absences import Absence
+from kestrel.workers.scales import Scales
 from tests.billing.accountant import USD, Accountant
 from tests.serving.world import HISTORY, START, World
 
@@ -33,7 +34,8 @@ def verify(world: World, invoice: Invoice) -> dict[str, Any]:
     async def confirmed(*_: object) -> Any:
         return SimpleNamespace(number=0, timeline=world.timeline)
 
-    node: Any = SimpleNamespace(workers=SimpleNamespace(read=read, turn=lambda *_: contextlib.nullcontext()))
+    workers = SimpleNamespace(read=read, turn=lambda *_: contextlib.nullcontext(), scales=Scales())
+    node: Any = SimpleNamespace(workers=workers)
     outbox: Any = SimpleNamespace(check_room=lambda _: None, offer=lambda _, pieces: json.loads(b"".join(pieces)))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(leader.source, "confirmed", confirmed)

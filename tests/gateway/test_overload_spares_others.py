@@ -25,6 +25,11 @@ def test_a_backlog_of_archiving_cuts_credit_before_the_leader_refuses_anyones_ev
     assert load.level < 0.5 and credits.of("gateway") == credit
 
 
+def test_the_backlog_of_an_import_has_late_events_refused_and_cuts_nobodys_credit():
+    load = pressure(0, int(0.55 * limits.UNARCHIVED_BYTES), 0, "", late_share=0.9)
+    assert 0.5 <= load.level < 1 and not load.is_backlogged
+
+
 def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_turns():
     state, entries, turns = State(Settings(), None), [], []
     rebuild, rows = Rebuild(state), rows_of([event(id=f"e{number}") for number in range(10)])

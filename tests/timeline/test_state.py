@@ -52,7 +52,8 @@ def test_late_events_are_amended_as_soon_as_they_stop_coming():
     write(state, NOW + 2000, chunk.rows, chunk.count, events=True)
     assert state.next_step() is None
     write(state, NOW + 2500)
-    assert state.next_step().through == state.position
+    assert state.next_step().through == state.position and state.late_share == 1
+    assert cut_over(state, NOW + 2500) and state.late_share == state.pending_events == 0
 
 
 def test_a_trickle_of_late_events_is_amended_in_batches_and_soon_after_it_ends():

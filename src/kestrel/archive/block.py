@@ -44,7 +44,7 @@ Kind = Literal["counts", "marks"]
 """Counts are the four counts of a campaign. Marks are the (version, through) of an advertiser's last amendment."""
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
-_BATCH_PAGES, _BATCH_ROWS = 32, 2**22
+_BATCH_PAGES, _BATCH_ROWS = 32, 2**20
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
 _CODES: dict[int, Literal["B", "H", "I"]] = {1: "B", 2: "H", 4: "I"}
 _EXTENT = struct.Struct("<qqq")

@@ -38,7 +38,7 @@ from kestrel.serving.host import Host
 from kestrel.serving.windows import check_raw
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.patience import await_deferred
-from kestrel.slowpath.replay import plan_slowly, survey
+from kestrel.slowpath.replay import run_in_tasks, survey
 from kestrel.timeline.records import Book
 from kestrel.times import format_minute
 from kestrel.topics import topic
@@ -325,7 +325,7 @@ class Clerk:
             return await self._node.workers.read("audit", verifying.split_recount, total, [each.period for each in run])
 
     async def _recount(self, partition: Partition, advertiser: str, basis: verifying.Basis) -> bytes:
-        async def add(minutes: Period, epoch: int, so_far: bytes) -> bytes:
+        async def with_recount(minutes: Period, epoch: int, so_far: bytes) -> bytes:
             await await_deferred(partition)
             timeline = partition.timeline
             check_raw(timeline, minutes[0])
@@ -337,12 +337,16 @@ class Clerk:
                 read = files + shared.volumes
                 return await read_files(self._node, partition, "audit", read, verifying.add_recount, job, so_far)
 
+        total, scales = verifying.NOTHING_COUNTED, self._node.workers.scales
+
+        async def add(epoch: int, minutes: Period) -> None:
+            nonlocal total
+            total = await with_new_snapshots(partial(with_recount, minutes, epoch, total))
+
         check_raw(partition.timeline, basis.period[0])
         partition.timeline.check_whole(*basis.period)
-        total = verifying.NOTHING_COUNTED
         for start, end, epoch in basis.epochs:
-            for minutes in await plan_slowly(partition.timeline, [(start, end)]):
-                total = await with_new_snapshots(partial(add, minutes, epoch, total))
+            await run_in_tasks(scales, partition.number, partition.timeline, (start, end), partial(add, epoch))
         return total
 
     async def _owner_of(self, partition: Partition, invoice: str) -> str:

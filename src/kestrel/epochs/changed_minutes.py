@@ -5,8 +5,9 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
-from kestrel.archive.comparable import read_comparable
+from kestrel.archive.comparable import WIDTH, read_comparable
 from kestrel.archive.series import Sum, key_range, run_starts, split_key
 from kestrel.counting.epoch import Schedule
 from kestrel.settings import DAY_MINUTES
@@ -20,6 +21,8 @@ MINUTE_ROWS = 2_000_000
 """Past this many counts by the minute, days are compared instead, so that the switch isn't put off."""
 RANGES = 20_000
 """Kept for one replay in one partition. A campaign that has more than its share gets one that covers them."""
+_WEIGHTS = np.array([[xxh3_64_intdigest(b"", seed) | 1 for seed in range(WIDTH)]], np.uint64).view(np.int64)
+"""Only whether a row changes matters here, so one checksum stands for its values, in a third of the memory."""
 
 
 def with_minutes(
@@ -58,7 +61,7 @@ def _differing(store: FileStore, shown: list[Shown], keys: list[bytes], step: in
         for rows in read_comparable(store.need([block])[0], block, edges, keys):
             if (room := room - len(rows)) < 0 and step == 1:
                 return None
-            values = rows.values.astype(np.int64) * (1 if side else -1)
+            values = _WEIGHTS @ rows.values * (1 if side else -1)
             total.add(dataclasses.replace(rows, minute=starts.take(rows.minute), values=values))
     if (sums := total.result()) is None or not len(sums := sums.take(np.flatnonzero(sums.values.any(axis=0)))):
         return {}

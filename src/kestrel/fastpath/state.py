@@ -179,6 +179,7 @@ class State:
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
         self._late: list[tuple[int, int]] = []
         """(position, count) for the entries with late events that the slow path has yet to count."""
+        self._late_events = 0
         self._trickle: deque[int] = deque(maxlen=TRICKLE_ENTRIES)
         """The log times of the latest such entries, counted or not, as far back as they came in close succession."""
         self._prepared: _Prepared | None = None
@@ -267,7 +268,12 @@ class State:
     @property
     def pending_events(self) -> int:
         deferred = self.timeline.deferred
-        return sum(count for _, count in self._late) + (deferred.file.rows if deferred else 0)
+        return self._late_events + (deferred.file.rows if deferred else 0)
+
+    @property
+    def late_share(self) -> float:
+        """Of the unarchived events."""
+        return self._late_events / max(1, self.unarchived_events)
 
     @property
     def closing_lag_ms(self) -> int:
@@ -405,7 +411,7 @@ class State:
                 self.feed.disputed = timeline.position
         elif record and not isinstance(record, _ROUTINE):
             if isinstance(record, Restore):
-                self.fold, self._late = None, []
+                self.fold, self._late, self._late_events = None, [], 0
                 self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
             elif isinstance(record, Enforce):
                 self._outdated_from = self.recount_start()
@@ -438,7 +444,9 @@ class State:
     def _forget_archived(self) -> None:
         timeline = self.timeline
         del self._marks[: bisect_left(self._marks, timeline.archived, key=lambda mark: mark.position)]
-        del self._late[: bisect_right(self._late, timeline.archived, key=lambda late: late[0])]
+        counted = bisect_right(self._late, timeline.archived, key=lambda late: late[0])
+        self._late_events -= sum(count for _, count in self._late[:counted])
+        del self._late[:counted]
         del self._verdicts[: bisect_right(self._verdicts, timeline.archived, key=lambda entry: entry[0])]
         if self._fold:
             self._fold.ids.settings = timeline.settings
@@ -558,6 +566,7 @@ class State:
         is_new = entry.last > self.timeline.archived and (at == len(self._late) or self._late[at][0] != entry.last)
         if late and is_new:
             self._late.insert(at, (entry.last, late))
+            self._late_events += late
             if self._trickle and entry.time - self._trickle[-1] > TRICKLE_GAP_MS:
                 self._trickle.clear()
             self._trickle.append(entry.time)

@@ -16,7 +16,9 @@ from kestrel.timeline.absences import HELD_ENTRIES, UNREAD_OBJECTS, Absence
 UNGATHERED_BYTES = 128 * limits.MIB
 """About 3 s of a busy stripe: enough for a takeover. Beyond it, saving more would only make answers staler."""
 BACKLOGGED_AT = 0.4
-"""Of the most unarchived log. It comes before the half at which everyone's late events are refused."""
+"""Of the most unarchived log. It comes before the half at which everyone's late events are refused.
+
+Only events that came on time count towards it. Live events need credit too, and an import must not cost them theirs."""
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 
@@ -29,7 +31,9 @@ class Pressure(NamedTuple):
     """Archiving is so far behind that credit is cut. Gateways then refuse the advertiser to blame, and spare others."""
 
 
-def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0) -> Pressure:
+def pressure(
+    uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0, late_share: float = 0.0
+) -> Pressure:
     highest = max(
         (uncommitted / limits.UNCOMMITTED_BYTES, "queue: the replicas are not keeping up"),
         (unarchived / limits.UNARCHIVED_BYTES, "backlog: archiving and amending are not keeping up"),
@@ -37,7 +41,7 @@ def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: 
         (closing_lag_ms / limits.CLOSING_LAG_MS, "closing: windows are waiting to become exact"),
         (float(bool(node_full)), node_full),
     )
-    return Pressure(*highest, unarchived > BACKLOGGED_AT * limits.UNARCHIVED_BYTES)
+    return Pressure(*highest, unarchived * (1 - late_share) > BACKLOGGED_AT * limits.UNARCHIVED_BYTES)
 
 
 class Admitted(NamedTuple):

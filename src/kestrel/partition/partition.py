@@ -226,7 +226,9 @@ class Partition:
             full = "disk: the followers have no room"
         state = self.state
         ungathered = state.ungathered_bytes if isinstance(state, StripeState) else 0
-        return pressure(self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, ungathered)
+        return pressure(
+            self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, ungathered, state.late_share
+        )
 
     def submit(self, submission: Submission) -> None:
         if self._early or self._is_about_to_open():

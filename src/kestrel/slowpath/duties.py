@@ -160,11 +160,12 @@ async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:
 
 async def backfill(node: Host, partition: Partition) -> bool:
     spread = partial(_spread, node, partition, urgency=Urgency.REPAIR)
-    backfiller = Backfiller(partition, node.files.fetch, partial(node.workers.run, "compact"), spread)
     dropped, replicas = partition.state.dropped_lists, partition.replica.route.nodes
     if dropped and await partition.propose(missing(partition.timeline, dropped, replicas)):
         return True
-    return await backfiller.work(node.files.lost(partition.number))
+    with node.workers.scales.attempt("replay", partition.number) as scale:
+        backfiller = Backfiller(partition, node.files.fetch, partial(node.workers.run, "compact"), spread, scale)
+        return await backfiller.work(node.files.lost(partition.number))
 
 
 async def expire(node: Host, partition: Partition, awaited: int) -> bool:

@@ -121,9 +121,10 @@ class Backfiller:
         fetch: Fetch,
         run: Callable[..., Awaitable[Any]],
         spread: Callable[[Iterable[FileRef]], Awaitable[tuple[FileRef, ...]]],
+        scale: float = 1,
     ) -> None:
-        """`run(function, *arguments)` calls `function(file store, *arguments)` in a worker."""
-        self._partition, self._fetch, self._run, self._spread = partition, fetch, run, spread
+        """`run(function, *arguments)` calls `function(file store, *arguments)` in a worker. `scale` sizes its tasks."""
+        self._partition, self._fetch, self._run, self._spread, self._scale = partition, fetch, run, spread, scale
 
     async def work(self, reported: Iterable[str]) -> bool:
         """`reported` are the files that all their holders say they lack. Returns whether anything changed."""
@@ -204,7 +205,7 @@ class Backfiller:
         files = [file for name, file in _around(timeline, ranges).items() if name not in lost]
         added: list[FileRef] = []
         for minutes, through in covered:
-            for start, stop in plan_tasks(files, [minutes], 0, through, schedule):
+            for start, stop in plan_tasks(files, [minutes], 0, through, schedule, self._scale):
                 near = [file for file in files if file.overlaps(*timeline.settings.dedup_reach(start, stop))]
                 scope = partition.number, timeline.settings, near, schedule, through, start, stop
                 added += await self._run(count_the_rest, *scope)
@@ -228,7 +229,7 @@ class Backfiller:
             for archive in [f for f in files.values() if f.kind == "archive" and index.index_name(f.name) in removed]:
                 added += await self._run(reindex, archive, self._partition.timeline.settings.salt)
                 removed.append(archive.name)
-            for start, end in plan_tasks(files.values(), ranges, 0, through, schedule):
+            for start, end in plan_tasks(files.values(), ranges, 0, through, schedule, self._scale):
                 near = [file for file in files.values() if file.overlaps(*timeline.settings.dedup_reach(start, end))]
                 scope = partition.number, timeline.settings, near, schedule, through, start, end
                 added += await self._run(count_the_rest, *scope)

@@ -16,7 +16,8 @@ DOUBLE_AFTER_S = 300.0
 class Scales:
     """A *scale* is the fraction of its full bounds, in rows and in decoded bytes, that a job may take.
 
-    Each partition has one for each lane. It halves when a job is killed, and doubles again after a while.
+    Each partition has one for each kind of job, named by its usual lane.
+    It halves when a job is killed, and doubles again after a while.
     """
 
     def __init__(self, memory_bytes: int = FULL_SIZE_MEMORY) -> None:
