@@ -8,6 +8,7 @@ import base64
 from collections.abc import Mapping
 from enum import StrEnum
 from itertools import accumulate
+from operator import itemgetter
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -44,10 +45,10 @@ class Mark(NamedTuple):
 
 
 def write(cluster: str, time: int, positions: Mapping[tuple[int, int], int]) -> str:
-    """The text to sign. `positions` is by log and run. Differences from the log before are shorter than the numbers."""
+    """The text to sign. `positions` is by log and run. In the order of the positions, their differences are short."""
     numbers: list[int] = []
     last_log = last_position = 0
-    for (log, run), position in sorted(positions.items()):
+    for (log, run), position in sorted(positions.items(), key=itemgetter(1)):
         numbers += log - last_log, run, position - last_position
         last_log, last_position = log, position
     content = msgspec.msgpack.encode((bytes.fromhex(cluster[:CLUSTER_CHARACTERS]), time, numbers))

@@ -103,7 +103,7 @@ async def test_what_the_buffer_no_longer_holds_is_reported(gateway, client, opti
     lost = []
     sender = client.sender(buffer_bytes=20_000, on_lost=lost.append, **options)
     await deliver(sender, range(1000))
-    await until(lambda: sender._kept.size <= 20_000)
+    await until(lambda: sender._resending.kept.size <= 20_000)
     gateway.restore(0)
     await sender.close()
     assert 100 < len(gateway.written) < 250 and "e999" in gateway.written
@@ -162,14 +162,14 @@ def test_marks_keep_each_runs_highest_position(seed):
     assert {run[1:3]: position for run, (position, _) in again.highest.items()} == highest
 
 
-def test_events_are_kept_for_a_day(monkeypatch, tmp_path):
+def test_events_are_kept_for_a_day_and_their_marks_for_a_month(monkeypatch, tmp_path):
     for store in Kept(10**6), DiskKept(10**6, tmp_path):
         monkeypatch.setattr(kept, "now_ms", lambda: 0)
         store.add([b"{}"], seen({(0, 1): 1}))
-        for now, spans in (kept.KEPT_MS, 1), (kept.KEPT_MS + 1, 0):
+        for now, expected in (kept.KEPT_MS, [[b"{}"]]), (kept.KEPT_MS + 1, [[]]), (kept.MARKS_KEPT_MS + 1, []):
             monkeypatch.setattr(kept, "now_ms", lambda now=now: now)
             store.trim(10**6)
-            assert len(store.spans) == spans
+            assert [*map(store.read, store.spans)] == expected
     assert not list(tmp_path.iterdir())
 
 

@@ -86,3 +86,17 @@ async def test_the_error_names_the_offset(brokers, tmp_path, monkeypatch):  # no
         async with relaying(brokers, tmp_path, "rejected") as run:
             await run.task
     assert brokers.committed() == 0
+
+
+def test_a_quiet_consumer_of_many_logs_keeps_a_mark_of_each():
+    history, dice, last = Offsets(1, 0), random.Random(1), {}
+    for second in range(1, 400):
+        last[log := dice.randrange(40)] = second
+        history.note(read_marks([marks.write("f" * 12, second * 1000, {(log, 1): second}) + "." + "s" * 24]))
+        history.durable = second
+        metadata = history.metadata()
+    (later := Offsets(2, second)).take_earlier(metadata)
+    texts = [text for _, each in later.spans for text in each.texts()]
+    for log, kept in ((log, dice.randrange(second)) for log, second in last.items()):
+        lost = {text for text in texts if (place := marks.read(text).places[0]).log == log and place.position > kept}
+        assert later.without(lost).durable < last[log]

@@ -13,6 +13,7 @@ from tests.backup.story import FLAGS, read, run
 from tests.backup.tokens import KEEP, successor
 from tests.cluster import event, wait_until
 from tests.loading.test_kafka import brokers, consume  # noqa: F401
+from tests.meta.test_recovery import lose_store
 from tests.serving.reading import MINUTE, ok, this_minute
 
 HOUR = 60 * MINUTE
@@ -190,6 +191,28 @@ def test_after_trust_disks_senders_resend_and_nothing_alarms(start_cluster, tmp_
         wait_until(lambda: cluster.status()["partitions"][0]["logs"] == logs)
         cluster.wait_healthy()
         assert verdicts(cluster, lost) == ["lost"] and verdicts(cluster, kept) and not holds_invoices(cluster)
+
+
+@ONE_LOG_OR_SPREAD
+def test_after_a_recovery_that_accepts_a_loss_senders_resend_and_nothing_alarms(start_cluster, logs):
+    cluster = start_cluster("--partitions", "1")
+    spread(cluster, logs)
+    acknowledge(cluster, "kept")
+    wait_until(lambda: counted(cluster) == 1)
+    cluster.wait_healthy()
+    cluster.cut_power(0)
+    with Client(cluster.gateways, cluster.token("ingest")) as client, client.sender() as sender:
+        for number in range(20):
+            sender.put(event(f"lost{number}"))
+        sender.flush()
+        cluster.cut_power(1, 2)
+        cluster.stop()
+        lose_store(cluster)
+        for node in 1, 2:
+            shutil.rmtree(cluster.node_dir(node))
+        cluster.start("--recover-metadata", "--accept-loss")
+        wait_until(lambda: counted(cluster) == 21, "the events to be sent again")
+    assert sender.stats.resent >= 20 and not holds_invoices(cluster)
 
 
 def test_takeovers_power_cuts_and_resizes_lose_no_mark(start_cluster):

@@ -123,7 +123,8 @@ def test_an_order_explains_only_the_losses_before_it(log, stripe, orders, expect
 def test_a_mark_is_read_as_it_was_written_and_anything_else_is_invalid():
     positions = {(0, 7): 2**52, (3, 0): 1, (1027, 65535): 2**33, (1027, 2): 5}
     text = marks.write("0123456789abcdef", T, positions)
-    assert marks.read(f"{text}.signature") == ("0123456789ab", T, [(*key, positions[key]) for key in sorted(positions)])
+    cluster, time, places = marks.read(f"{text}.signature")
+    assert (cluster, time, {place[:2]: place.position for place in places}) == ("0123456789ab", T, positions)
     dice = random.Random(1)
     for _ in range(2000):
         at = dice.randrange(len(text))

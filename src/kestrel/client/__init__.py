@@ -11,7 +11,8 @@ from kestrel.client.blocking import Client, Reader, Sender
 from kestrel.client.delivery import Delivery, Rejection
 from kestrel.client.errors import BufferFull, Denied, Undelivered
 from kestrel.client.reader import AsyncReader
-from kestrel.client.sender import AsyncSender, Lost, SenderOptions, SenderStats
+from kestrel.client.resending import Lost
+from kestrel.client.sender import AsyncSender, SenderOptions, SenderStats
 
 __all__ = [
     "Access",

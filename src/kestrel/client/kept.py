@@ -1,7 +1,7 @@
 """Acknowledged events, which a sender keeps in case the cluster goes back. Only the sender's loop calls this.
 
-They are gathered in *spans*, each with the marks that its events were acknowledged with. When the buffer needs the
-room, the oldest span gives up its events. Its marks stay for the rest of the day, so that a loss is still reported.
+They are gathered in *spans*, each with the marks that its events were acknowledged with. After a day, or when the
+buffer needs the room, the oldest span gives up its events. Its marks stay, so that a loss of them is still reported.
 
 On disk a span is two files, which are only appended to. `N.events` is a file of the queue. Each line of `N.marks` is a
 `_Note` in JSON, and one line replaces them all when the span is full.
@@ -18,11 +18,12 @@ from typing import Literal
 import msgspec
 
 from kestrel.client import diskqueue
-from kestrel.client.witness import Marks, Seen, cheapest_merge, read_marks
+from kestrel.client.witness import Marks, Run, Seen, cheapest_merge, read_marks
 from kestrel.limits import MIB
 from kestrel.times import now_ms
 
 KEPT_MS = 24 * 3_600_000
+MARKS_KEPT_MS = 30 * KEPT_MS
 SPAN_MS = 10 * 60_000
 SPAN_BYTES = 4 * MIB
 """Or a 64th of the buffer, if that is less. A loss has up to this much sent again needlessly."""
@@ -78,20 +79,26 @@ class Kept:
             self._open = None
             self._note_whole(span)
 
-    def trim(self, room: int) -> None:
-        while self.spans and self.spans[0].last_ms < now_ms() - KEPT_MS:
+    def trim(self, room: int, settled: Set[Run] = frozenset()) -> None:
+        now, room = now_ms(), self._usable(room)
+        while self.spans and self.spans[0].last_ms < now - MARKS_KEPT_MS:
             self._discard(self.spans[0])
-        if self.size <= (room := self._usable(room)):
-            return
         for span in self.spans:
-            if span.size and self.size > room:
+            if self.size <= room and span.last_ms >= now - KEPT_MS:
+                break
+            if span.size:
                 if span is self._open:
                     self.seal()
                 self._empty(span)
+        if len(self.spans) > _EMPTY_SPANS and not self.spans[_EMPTY_SPANS].size:
+            self._thin(settled)
+
+    def _thin(self, settled: Set[Run]) -> None:
         empty = [span for span in self.spans if not span.size and span is not self._open]
         while len(empty) > _EMPTY_SPANS:
             first = empty[index := cheapest_merge([span.marks for span in empty])]
             first.marks.merge((second := empty.pop(index + 1)).marks)
+            first.marks.forget(first.marks.ended_runs() & settled)
             first.count, first.last_ms = first.count + second.count, second.last_ms
             self._note_whole(first)
             self._discard(second)

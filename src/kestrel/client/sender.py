@@ -24,7 +24,6 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
 from functools import partial
 from inspect import currentframe
 from itertools import chain
@@ -37,10 +36,11 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
-from kestrel.client.kept import DiskKept, Kept, Span
+from kestrel.client.kept import DiskKept, Kept
 from kestrel.client.pieces import PieceSize
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.rejects import write_rejects
+from kestrel.client.resending import Lost, Resending, log_loss
 from kestrel.client.resting import Rest, advertiser_of
 from kestrel.client.syncing import Syncs
 from kestrel.client.transport import Transport
@@ -67,16 +67,6 @@ DEFERRED_REST_S, DEFERRED_BYTES_PER_S = 2.0, 32 * KIB
 """The pace of tries that achieve nothing."""
 KEPT_SHARE = 7 / 8
 """Kept events give way once the buffer is this full, so that `offer` never has to make room."""
-
-
-@dataclass(frozen=True)
-class Lost:
-    """Acknowledged events of which the cluster has lost some or all, and which the sender no longer has."""
-
-    count: int
-    first: datetime
-    last: datetime
-    """When they were acknowledged, by this machine's clock."""
 
 
 class SenderOptions(TypedDict, total=False):
@@ -111,14 +101,6 @@ def _log_rejection(rejection: Rejection) -> None:
     log.error("event rejected: %s: %r", rejection.reason, rejection.event[:1000])
 
 
-def _log_loss(lost: Lost) -> None:
-    log.error(
-        "the cluster has lost up to %d events that it acknowledged from %s to %s, and this sender no longer has them; "
-        "send them again from another copy",
-        *(lost.count, lost.first.isoformat(), lost.last.isoformat()),
-    )
-
-
 class AsyncSender:
     def __init__(
         self,
@@ -126,7 +108,7 @@ class AsyncSender:
         timeout: float,
         *,
         on_rejected: Callable[[Rejection], None] | None = None,
-        on_lost: Callable[[Lost], None] = _log_loss,
+        on_lost: Callable[[Lost], None] = log_loss,
         queue_dir: str | os.PathLike[str] | None = None,
         rejects: str | os.PathLike[str] | None = None,
         buffer_bytes: int | None = None,
@@ -140,7 +122,7 @@ class AsyncSender:
         self._process = os.getpid()
         self._transport = transport
         self._timeout = timeout
-        self._on_rejected, self._on_lost = on_rejected or _log_rejection, on_lost
+        self._on_rejected = on_rejected or _log_rejection
         if rejects is None and (queue_dir or not on_rejected):
             rejects = Path(queue_dir, "rejects.ndjson") if queue_dir else "kestrel.rejects.ndjson"
         self._rejects = Path(rejects).absolute() if rejects else None
@@ -149,13 +131,12 @@ class AsyncSender:
         self.has_queue = bool(queue_dir)
         self._linger = linger
         self._concurrency = concurrency
-        self._backlogs, self._kept = _open_backlogs(batch_bytes, self._buffer_bytes, queue_dir)
+        self._backlogs, kept = _open_backlogs(batch_bytes, self._buffer_bytes, queue_dir)
         self._fresh, self._retries, self._refused, self._held, self._deferred = self._backlogs
         self._owed = self._backlogs[:-1]
         """Those that `flush` waits for."""
         self._has_untried_deferred = self._deferred.count > 0
-        self._witness, self._is_resending = Witness(transport), False
-        self._checks = self._checks_ended = 0
+        self._resending = Resending(kept, Witness(transport), self._requeue, on_lost)
         self._refused_at: dict[bytes, float] = {}
         self._rest = Rest()
         self._pending: set[Batch] = set()
@@ -244,7 +225,8 @@ class AsyncSender:
         def is_done() -> bool:
             with self._lock:
                 ignored = frozenset() if saved else self._pending
-                return not (self._is_resending or any(backlog.has_before(began, ignored) for backlog in self._owed))
+                is_owed = any(backlog.has_before(began, ignored) for backlog in self._owed)
+                return not (is_owed or self._resending.is_busy)
 
         if not await self._until(is_done, timeout):
             stats = self.stats
@@ -301,7 +283,7 @@ class AsyncSender:
                 for backlog in self._backlogs:
                     tasks.create_task(self._pump(backlog, tasks))
                 tasks.create_task(self._follow_receipts())
-                tasks.create_task(self._follow_marks())
+                tasks.create_task(self._resending.run())
                 while True:
                     await asyncio.sleep(SYNC_S)
                     self._make_room()
@@ -459,8 +441,8 @@ class AsyncSender:
         receipted, seen = [*map(list, parcel.receipted)], read_marks(parcel.marks)
         if seen:
             unsaved = {*parcel.indexes, *(each.index for each in parcel.delivery.rejected), *chain(*receipted)}
-            self._kept.add([e for index, e in enumerate(events) if index not in unsaved] if unsaved else events, seen)
-            self._witness.note(seen, sent_at)
+            saved = [event for index, event in enumerate(events) if index not in unsaved] if unsaved else events
+            self._resending.note(saved, seen, sent_at)
         with self._lock:
             self._copied_count -= copied
             for target, copy in copies:
@@ -517,15 +499,14 @@ class AsyncSender:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._collect(), last_look_s)
         await self._flush(timeout)
-        self._witness.ask_now()
-        checks = self._checks
-        await self._until(lambda: self._checks_ended > checks and not self._has_untried_deferred, last_look_s)
+        has_checked = self._resending.check_now()
+        await self._until(lambda: has_checked() and not self._has_untried_deferred, last_look_s)
         await self._flush(max(last_look_s, deadline - time.monotonic()))
 
     def _receipt_ended(self, batch: Batch, seen: list[Seen], saved: bool) -> None:
         if saved and seen:
             with suppress(OSError):
-                self._kept.add(self._held.read(batch)[0], seen)
+                self._resending.kept.add(self._held.read(batch)[0], seen)
         with self._lock:
             self._pending.remove(batch)
             self._pending_count -= batch.count
@@ -544,46 +525,16 @@ class AsyncSender:
                 for batch in batches:
                     self._deferred.drop(batch)
             needed = sum(backlog.size for backlog in self._backlogs)
-        if not self._is_resending:
-            self._kept.trim(int(KEPT_SHARE * self._buffer_bytes) - needed)
+        self._resending.trim(int(KEPT_SHARE * self._buffer_bytes) - needed)
 
-    async def _follow_marks(self) -> None:
-        while True:
-            if self._witness.is_due:
-                self._checks += 1
-                if lost := await self._witness.find_lost([span.marks for span in self._kept.spans]):
-                    await self._resend(self._kept.lost(lost))
-                self._checks_ended = self._checks
-            await asyncio.sleep(CHECK_S if self.closed else IDLE_S)
-
-    async def _resend(self, spans: list[Span]) -> None:
-        """A span goes only once its events are synced among those that wait."""
-        self._is_resending, resent = True, self._resent
-        for span in spans:
-            if span not in self._kept.spans:  # It has expired, or joined an older one.
-                continue
-            try:
-                events = self._kept.read(span)
-            except OSError as error:  # The next check finds it again.
-                self._obstacle = error
-                continue
-            if len(events) < span.count:
-                times = (datetime.fromtimestamp(each / 1000, UTC) for each in (span.first_ms, span.last_ms))
-                try:
-                    self._on_lost(Lost(span.count - len(events), *times))
-                except Exception:
-                    log.exception("on_lost failed")
-            step = max(1, len(events) * self._batch_bytes // max(1, span.size))
-            with self._lock:
-                for start in range(0, len(events), step):
-                    self._held.put_back(self._held.hold(events[start : start + step], [], since=-math.inf))
-                self._resent += len(events)
-            self._kept.remove(span)
-            await asyncio.sleep(0)
-            if await self.sync():
-                self._kept.delete(span)
-        self._is_resending = False
-        log.warning("the cluster has lost events that it had acknowledged; sending %d again", self._resent - resent)
+    async def _requeue(self, events: list[bytes]) -> bool:
+        """For saved events that the cluster has lost. Live ones and their retries don't wait behind them."""
+        step = max(1, len(events) * self._batch_bytes // max(1, sum(map(len, events))))
+        with self._lock:
+            for start in range(0, len(events), step):
+                self._held.put_back(self._held.hold(events[start : start + step], [], since=-math.inf))
+            self._resent += len(events)
+        return await self.sync()
 
 
 def _open_backlogs(

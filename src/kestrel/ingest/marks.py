@@ -25,6 +25,8 @@ CHECK_BYTES = 256 * KIB
 REST_S = 0.25
 """Between two questions to one leader, however many senders ask."""
 _ASK_S = 2.0
+_LONGEST_MARK = 32 * KIB
+"""Room for 2,000 logs."""
 _MOST_WAITING = 4096
 """Claims for one partition. Judging as many holds its leader's loop for about 20 ms."""
 
@@ -33,7 +35,7 @@ _Lost = asyncio.Future[set[Claim] | None]
 
 
 class Check(Struct, forbid_unknown_fields=True):
-    marks: Annotated[list[str], Meta(max_length=MARKS_IN_CHECK)]
+    marks: Annotated[list[Annotated[str, Meta(max_length=_LONGEST_MARK)]], Meta(max_length=MARKS_IN_CHECK)]
 
 
 class Marks:

@@ -16,7 +16,9 @@ METADATA_BYTES = 4000
 """Brokers take 4,096 by default."""
 SUSPECT_MESSAGES, UNREADABLE_MESSAGES = 10, 1000
 """Of invalid messages in a row. From the first number on none is committed, and at the second it stops."""
-_MOST_SPANS, _FEWEST_SPANS = 24, 4
+_MOST_SPANS = 24
+_OUTLIVED_MS = 24 * 3_600_000
+"""A mark that is this much older than its span's newest is of a log that has ended, or that gets none of its events."""
 
 
 class _Metadata(msgspec.Struct):
@@ -85,21 +87,21 @@ class Offsets:
         return Offsets(self.generation, offset, spans=self.spans[:first])
 
     def metadata(self, settled: Set[Run] = frozenset(), most_bytes: int = METADATA_BYTES) -> str:
-        """Ends the open span, and thins the others until they fit. Marks of `settled` runs are the first to go."""
+        """Ends the open span, and joins others until they fit. Only a last span that is too long drops needed marks."""
         self._open, spans = None, self.spans
         while True:
             texts = [(offset, marks.texts()) for offset, marks in spans]
             text = msgspec.json.encode(_Metadata(1, texts)).decode() if spans else ""
             if len(text) <= most_bytes and len(spans) <= _MOST_SPANS:
                 return text
-            fullest = max(range(len(spans)), key=lambda index: len(texts[index][1]))
-            if len(spans) > _FEWEST_SPANS or (len(spans) > 1 and len(texts[fullest][1]) <= 1):
+            if len(spans) > 1:
                 (offset, marks), (later_offset, later) = spans[(at := cheapest_merge([m for _, m in spans])) : at + 2]
                 marks.merge(later)
                 marks.forget(marks.ended_runs() & settled)
+                marks.forget([run for run, (_, mark) in marks.highest.items() if mark.time < marks.time - _OUTLIVED_MS])
                 spans[at : at + 2] = [(min(offset, later_offset), marks)]
-            elif texts[fullest][1]:
-                marks, oldest = spans[fullest][1], texts[fullest][1][0]
+            elif texts and texts[0][1]:
+                marks, oldest = spans[0][1], texts[0][1][0]
                 marks.forget([run for run, (_, mark) in marks.highest.items() if mark.text == oldest])
             else:
                 return ""
