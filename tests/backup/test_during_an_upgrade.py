@@ -32,7 +32,7 @@ def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_aft
         cluster.wait_healthy()
     run(cluster, "backup", backup)
     assert "finish-upgrade" in refusal(cluster, "restore", backup, "--keep-tokens")
-    assert (restored := old_command(fallback, "restore", backup)).returncode == 0, restored.stderr
+    assert (restored := old_command(fallback, "restore", backup, "--keep-tokens")).returncode == 0, restored.stderr
     assert story.counts(fallback, start, start + 2 * DAY) == story.counts(cluster, start, start + 2 * DAY)
 
     assert cluster.cli("cluster", "finish-upgrade").returncode == 0

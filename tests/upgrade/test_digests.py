@@ -4,14 +4,17 @@ import pickle
 import subprocess
 import sys
 import time
+from functools import partial
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.counting import tallies
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
+from kestrel.slowpath.step import Step
 from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.measures import test_rows as rows
@@ -38,19 +41,20 @@ for most_keys, batches, doublings in cases:
 
 def test_the_digest_of_level_5_is_that_of_the_real_release(monkeypatch):
     cases, digests = [], []
+    epoch = replace(rows.EPOCH, sums={"impression": "price", "click": "price", "conversion": "revenue"})
     for seed in range(24):
         random, counter = Random(seed), Counter()
         monkeypatch.setattr(tallies, "VIEW_KEYS", most_keys := random.choice([3, 25, 10_000]))
         rows.shelve_early(monkeypatch, random.choice([0, 20_000, 2**30]), random.choice([1, 100]))
         batches, doublings = [bytes(rows.packed(rows.traffic(random, 20))) for _ in range(15)], seed % 2 * 20
         for batch in batches:
-            counter.add(Columns.from_rows(batch), [(0, rows.EPOCH)])
+            counter.add(Columns.from_rows(batch), [(0, epoch)])
         for _ in range(doublings):  # Then the sums need their high words.
             counter.load(rows.series_of(counter.tallies).to_table(counter.table().schema))
         digests.append([*counter.tallies.digest_of_level_5(0, 2**30)][-1])
         cases.append((most_keys, batches, doublings))
     printed = subprocess.check_output(
-        [install("0.5.0"), "-P", "-c", OLD_DIGESTS], input=pickle.dumps((rows.EPOCH.sums, rows.EPOCH.views, cases))
+        [install("0.5.0"), "-P", "-c", OLD_DIGESTS], input=pickle.dumps((epoch.sums, epoch.views, cases))
     )
     assert [*map(int, printed.split())] == digests
 
@@ -59,6 +63,7 @@ def test_the_digest_of_level_5_is_that_of_the_real_release(monkeypatch):
 def test_shelved_windows_are_compared_over_the_next_entries(differs, tmp_path, monkeypatch):
     rows.shelve_early(monkeypatch)
     monkeypatch.setattr(tallies, "DIGESTED_KEYS", 1)
+    monkeypatch.setattr("tests.serving.world.Step", partial(Step, linear_digest=False))  # As in an old log's tail.
     world = World(tmp_path, 1)
     world.timeline.schedule = [(0, Epoch(1, views={"sites": ("site",)}))]
     for name in "abcde":

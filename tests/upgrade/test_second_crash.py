@@ -4,10 +4,10 @@ import sys
 
 from tests import cluster as clusters
 from tests.cluster import Etcd
-from tests.node.test_lost_disks import advice, read, save
+from tests.node.test_lost_disks import read, save
 
 
-def test_both_releases_keep_a_folders_place_and_only_the_new_one_has_the_proof(
+def test_both_releases_keep_a_folders_place_and_can_prove_that_a_crash_lost_nothing(
     start_cluster, previous, tmp_path, monkeypatch
 ):
     with Etcd(tmp_path / "etcd", 1) as etcd:
@@ -25,7 +25,7 @@ def test_both_releases_keep_a_folders_place_and_only_the_new_one_has_the_proof(
 
         cluster.kill(0)
         cluster.restart(1, 2)
-        advice(cluster, "too few replicas can vouch")
+        save(cluster, "beside the previous release")
         cluster.restart(0)
         cluster.wait_healthy()
 
@@ -33,5 +33,5 @@ def test_both_releases_keep_a_folders_place_and_only_the_new_one_has_the_proof(
         cluster.terminate(1)
         cluster.kill(0)
         cluster.restart(1, 2)
-        save(cluster, "second")
-        assert read(cluster)[0] == 2
+        save(cluster, "third")
+        assert read(cluster)[0] == 3
