@@ -131,6 +131,7 @@ def test_a_cut_waits_for_the_recount_that_a_block_owes_beside_a_staged_replay(st
         cluster.kill(0, 1, 2)
         clock.set(offset)
         cluster.restart(0, 1, 2, env=clock.env)
+        clock.confirm(cluster)
         wait_until(lambda at=closed: ok(polls(cluster, at))["windows"][0]["kind"] == "exact", "windows to close", 120)
     assert ok(polls(cluster, minute))["windows"][0]["epoch"] == 1
 

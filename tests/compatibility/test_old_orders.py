@@ -59,6 +59,7 @@ async def test_the_warning_outlasts_the_orders_of_0_2(start_cluster, tmp_path):
         order(cluster, add={"block_publishers": [name]})
     (clock := Clock(tmp_path / "clock")).set(3 * story.DAY)
     cluster.restart(0, 1, 2, env=clock.env)
+    clock.confirm(cluster)
     wait_until(lambda: ok(polls(cluster, this_minute()))["windows"][0]["kind"] == "exact", "the gap", 120)
     assert cluster.cli("cluster", "set", "--retention", "23h", "--yes").returncode == 0
     wait_until(lambda: cluster.get(f"/v1/epochs/{first}").status == 410, "the order to expire", 120)

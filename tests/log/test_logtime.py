@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.log.logtime import HALTING, Doubt, Face, Sample, Watch, read_clocks
+from kestrel.log.logtime import HALTING, LEAP_MS, Doubt, Face, Sample, Watch, read_clocks
 from kestrel.log.timing import Now
 
 TRUE = 1_800_000_000_000
@@ -50,9 +50,13 @@ def test_a_slow_answer_still_moves_time_on():
 
 
 class Trio:
-    """Three replicas' clocks, of which the first leads. They start `down_ms` after the log's last entry."""
+    """Three replicas' clocks, of which the first leads. They start `down_ms` after the log's last entry.
 
-    def __init__(self, down_ms=0, trusted=False):
+    With `has_client`, a client whose clock is right keeps stating it.
+    """
+
+    def __init__(self, down_ms=0, trusted=False, has_client=True):
+        self.has_client = has_client
         self.log_time, self.true = TRUE, TRUE + down_ms
         self.wall, self.monotonic, self.asleep = [0, 0, 0], [0, 0, 0], 0.0
         self.trusted = [0, 0, self.true if trusted else 0]
@@ -69,6 +73,8 @@ class Trio:
             self.true += 500
             now, faces = self.now(0), [self.watches[index].face(self.now(index), self.log_time) for index in (1, 2)]
             peers = [(Sample(face.wall_ms, now.monotonic, now.monotonic), face) for face in faces]
+            if self.has_client and (senders := self.watches[0].senders) and abs(self.wall[0]) <= LEAP_MS:
+                senders.agreed_ms = self.true
             self.log_time, _, doubt = self.watches[0].date(now, self.log_time, peers)
             doubts.add(doubt)
         return doubts
@@ -245,3 +251,51 @@ def test_an_event_from_beyond_the_wrong_clocks_overrules_nothing():
     trio.watches[0].hear_store(trio.true - 2 * HOUR, trio.now(0))
     trio.watches[0].senders.hear(trio.true + 5 * HOUR, trio.now(0))
     assert trio.run(60) == {Doubt.STORE_DIFFERS}
+
+
+@pytest.mark.parametrize("gap", [11 * 60_000, 3 * DAY])
+@pytest.mark.parametrize("way_out", ["an event", "a client's clock", "an operator's word"])
+def test_a_gap_that_nobody_confirms_is_not_believed(gap, way_out):
+    """Bug 1022. The store's clocks don't count, since they often are the nodes' own."""
+    trio = Trio(gap, has_client=False)
+    trio.run(1)
+    trio.watches[0].hear_store(trio.true, trio.now(0))
+    assert trio.run(4000) == {Doubt.LEAP, Doubt.UNCONFIRMED}
+    assert trio.log_time == TRUE
+    if way_out == "an event":
+        trio.watches[0].senders.hear(trio.true, trio.now(0))
+    elif way_out == "a client's clock":
+        trio.has_client = True
+    else:
+        trio.trusted[1] = trio.true
+    assert trio.run(1) == {None}
+    assert trio.log_time == trio.true
+
+
+def test_waiting_for_a_client_does_not_make_a_gap_too_long():
+    trio = Trio(7 * DAY - 60_000, has_client=False)
+    assert trio.run(200) == {Doubt.LEAP, Doubt.UNCONFIRMED}
+    trio.has_client = True
+    assert trio.run(1) == {None}
+
+
+def test_log_time_follows_a_backlog_through_a_gap():
+    trio = Trio(9 * HOUR, has_client=False)
+    trio.run(11)
+    for hours in range(1, 9):
+        trio.watches[0].senders.hear(TRUE + hours * HOUR, trio.now(0))
+        assert trio.run(1) == {Doubt.UNCONFIRMED}
+        assert trio.log_time == TRUE + hours * HOUR
+
+
+def test_wrong_clocks_are_not_believed_when_their_senders_have_been_heeded_for_an_hour():
+    trio = Trio()
+    trio.wall = [3 * DAY] * 3
+    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    for _ in range(3700):
+        doubts = trio.run(1)
+        assert trio.log_time <= trio.true
+        trio.watches[0].senders.hear(trio.true, trio.now(0))
+    assert doubts == {Doubt.UNCONFIRMED} and trio.true - trio.log_time <= 1000
+    trio.wall = [0, 0, 0]
+    assert trio.run(1) == {None}

@@ -24,6 +24,7 @@ def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path, 
     story.run(cluster, "backup", tmp_path / "backup")
     (clock := Clock(tmp_path / "clock")).set(3 * DAY)
     cluster.restart(0, 1, 2, env=clock.env)
+    clock.confirm(cluster)
     wait_until(
         lambda: ok(polls(cluster, this_minute()))["windows"][0]["kind"] == "exact", "the gap to be believed", 120
     )
@@ -52,6 +53,8 @@ def test_they_leave_etcd_too_after_real_downtime(start_cluster, tmp_path, monkey
         last = order(cluster, rules={})
         cluster.kill(0, 1, 2)
         cluster.restart(0, 1, 2)
+        clock.set(0)
+        clock.confirm(cluster)
         wait_until(lambda: ok(polls(cluster, this_minute() - HOUR))["windows"][0]["kind"] == "exact", "closing", 120)
         assert cluster.cli("cluster", "set", "--retention", "23h", "--yes").returncode == 0
         kept = [1, last - 1, last]

@@ -6,6 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from email.utils import formatdate
 
+import pytest
+
 from kestrel.client import Client
 from kestrel.log.logtime import PROBATION_S
 from kestrel.meta.etcd import EtcdStore
@@ -36,15 +38,49 @@ def test_clocks_that_etcd_contradicts_close_no_future_minute(start_cluster, tmp_
         assert_recovers(cluster, start, 1)
 
 
-def test_downtime_that_etcd_confirms_ends_by_itself_without_events(start_cluster, tmp_path, monkeypatch):
+def test_clocks_that_no_client_confirms_close_no_future_minute(start_cluster, tmp_path):
+    """Bug 1022."""
+    cluster, start = start_cluster("--partitions", "1"), this_minute()
+    save(cluster, [event("first")])
+    (clock := Clock(tmp_path / "clock")).set(3 * DAY)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2, env=clock.env)
+
+    def waits_although_clients_come():
+        cluster.get("/v1/status", headers={"Date": formatdate()})
+        cluster.get("/readyz", token="", headers={"Date": formatdate(time.time() + 3 * DAY / 1000)})
+        return says(cluster, "no client has confirmed")
+
+    wait_until(waits_although_clients_come, "the doubt", 120)
+    assert assert_the_future_is_open(cluster)["stale"]
+    clock.set(0)
+    assert_recovers(cluster, start, 1)
+
+
+@pytest.mark.parametrize("client", ["a reader", "an early page", "another partition's sender"])
+def test_real_downtime_of_a_quiet_cluster_ends_with_the_first_client(start_cluster, tmp_path, monkeypatch, client):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         (clock := Clock(tmp_path / "clock")).set(-3 * DAY)
         with monkeypatch.context() as before:
             for name, value in clock.env.items():
                 before.setenv(name, value)
-            cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+            cluster = start_cluster("--partitions", "3", "--etcd", etcd.location)
         cluster.kill(0, 1, 2)
-        cluster.restart(0, 1, 2)
+        if client == "an early page":  # It comes once, before there is a leader.
+            cluster.restart(0)
+            wait_until(lambda: cluster.get("/v1/dedup-window", headers={"Kestrel-Date": formatdate()}), "a gateway")
+            cluster.restart(1, 2)
+        else:
+            cluster.restart(0, 1, 2)
+            wait_until(lambda: says(cluster, "no client has confirmed"), "the doubt", 120)
+        if client == "a reader":
+            with Client(cluster.gateways, cluster.admin_token) as reader:
+                reader.counts("a1", this_minute() - HOUR, this_minute())
+        elif client == "another partition's sender":
+            other = next(
+                name for name in map(str, range(99)) if partition_of(name, 3) not in (0, partition_of("a1", 3))
+            )
+            save(cluster, [event("live", other)])
         wait_until(lambda: cluster.status()["state"] == "healthy", "the gap to be believed", 120)
         wait_until(lambda: ok(polls(cluster, this_minute() - HOUR))["windows"][0]["kind"] == "exact", "closing", 120)
         assert not assert_the_future_is_open(cluster)["stale"]
@@ -127,7 +163,10 @@ def test_retries_of_old_batches_do_not_prolong_a_real_outage(start_cluster, tmp_
     for seconds in 300, 100, 102, 104, 106:
         assert retry(seconds).status == 429
         time.sleep(2 * (seconds < 106) * (seconds != 300))
-    wait_until(lambda: retry(100).status == 202, "the gap to be believed", 30)
+    wait_until(lambda: retry(100).status in (200, 202), "the batch to be taken", 30)
+    for seconds in 3600, 7200, 10800:
+        wait_until(lambda at=seconds: retry(at).status in (200, 202), "the rest of the backlog", 10)
+    wait_until(lambda: not says(cluster, "clocks"), "the gap to be believed", 10)
 
 
 def test_a_right_date_does_not_prolong_a_real_outage(start_cluster, tmp_path):

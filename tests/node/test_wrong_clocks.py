@@ -3,6 +3,7 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import formatdate
 from itertools import count
 from pathlib import Path
 
@@ -36,6 +37,12 @@ class Clock:
         draft = self._path.with_suffix(".new")
         draft.write_text(f"{offset_ms // 1000:+d}\n")
         draft.replace(self._path)
+        self._offset_ms = offset_ms
+
+    def confirm(self, cluster):
+        """A client comes whose clock is like this one. The gap that the cluster has just seen then is downtime."""
+        date = {"Date": formatdate(time.time() + self._offset_ms / 1000)}
+        wait_until(lambda: cluster.get("/v1/status", headers=date).status == 200, "a gateway")
 
 
 def fit(cluster, folder, monotonic_too=False):

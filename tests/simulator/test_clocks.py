@@ -7,7 +7,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from kestrel.log.logtime import Doubt
+from kestrel.log.logtime import HALTING, Doubt
 from kestrel.log.route import Plan
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator.disasters import kill_all, restart_on
@@ -192,13 +192,36 @@ def test_an_impression_of_the_present_at_a_stripe_outweighs_the_clocks_of_the_st
     simulate(SEED, story)
 
 
-def test_real_downtime_of_an_idle_spread_partition_ends_by_itself():
+@pytest.mark.parametrize("stripes", [0, 1])
+def test_an_idle_partition_that_restarts_with_all_clocks_ahead_closes_no_window(stripes):
+    """Bug 1022."""
+
     async def story(world):
-        scene, _ = await spread_and_stopped(world, 1)
+        scene, _ = await spread_and_stopped(world, stripes)
+        world.skew_ms = dict.fromkeys(world.names, 3 * DAY_MS)
+        restart_on(world, scene.number, {})
+        await asyncio.sleep(40)
+        assert doubt(world, scene.number) is Doubt.UNCONFIRMED
+        world.skew_ms.clear()
+        async with asyncio.timeout(5):
+            await scene.sender.send([scene.event("b", world.true_ms())])
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("client", ["an impression", "a clock"])
+def test_real_downtime_of_an_idle_spread_partition_ends_with_the_first_client(client):
+    async def story(world):
+        scene, send_live = await spread_and_stopped(world, 1)
         world.start_ms += 3 * 3_600_000
         restart_on(world, scene.number, {})
         await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
-        await soon(lambda: scene.timeline.time > world.true_ms() - 5000, 15)
+        await soon(lambda: doubt(world, scene.number) is Doubt.UNCONFIRMED, 15)
+        if client == "a clock":
+            leading(world, scene.number).replica.watch.senders.agreed_ms = world.true_ms()
+        else:
+            await send_live(1)
+        await soon(lambda: scene.timeline.time > world.true_ms() - 5000, 2)
 
     simulate(SEED, story)
 
@@ -239,10 +262,12 @@ def test_real_downtime_ends_by_itself_while_many_senders_resend_their_batches():
         restart_on(world, scene.number, {})
         await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
         began, times = world.loop.time(), [stopped_ms + draw.randrange(60_000) for _ in range(100)]
-        for time in itertools.takewhile(lambda _: doubt(world, scene.number), itertools.cycle(times)):
+        for time in itertools.takewhile(lambda _: doubt(world, scene.number) in HALTING, itertools.cycle(times)):
             await scene.sender.offer(scene.event("old", time))
             await asyncio.sleep(0.2)
             assert world.loop.time() < began + 90
+        async with asyncio.timeout(5):
+            await scene.sender.send([scene.event("newest", max(times))])
 
     simulate(SEED, story)
 
@@ -257,7 +282,7 @@ def test_real_downtime_ends_by_itself_under_a_backlog(speed, lives):
         restart_on(world, scene.number, {})
         await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
         began = world.loop.time()
-        while doubt(world, scene.number):
+        while doubt(world, scene.number) in HALTING:
             await scene.sender.offer(
                 scene.event("old", stopped_ms + int(1000 + speed * 1000 * (world.loop.time() - began)))
             )
@@ -265,6 +290,11 @@ def test_real_downtime_ends_by_itself_under_a_backlog(speed, lives):
                 await scene.sender.offer(scene.event("live", world.true_ms()))
             await asyncio.sleep(0.3)
             assert world.loop.time() < began + 12
+        assert doubt(world, scene.number) is (None if lives else Doubt.UNCONFIRMED)
+        for hours in -1, 1, 2, 3:  # A sender that keeps its order, and states no clock.
+            async with asyncio.timeout(15):
+                await scene.sender.send([scene.event(f"hour{hours}", stopped_ms + max(hours * 3_600_000, -1000))])
+        assert doubt(world, scene.number) is None
 
     simulate(SEED, story)
 

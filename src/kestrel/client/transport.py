@@ -34,6 +34,8 @@ ANSWER_S = 15.0
 _HELD_S = 0.2
 STUCK_S = 1.0
 """After this long without a success, requests state the clock. Until then their heads stay alike, and so cheap."""
+IDLE_S = 60.0
+"""So they do at first, and after this long without an answer. A cluster that was stopped meanwhile waits for that."""
 
 Query = Mapping[str, str | int | None]
 
@@ -97,7 +99,7 @@ class Transport:
         self.cluster: str | None = None
         """The id of the only cluster that may take its events."""
         self._patience = Patience()
-        self._failing_since = math.inf
+        self._failing_since, self._answered_at = math.inf, -math.inf
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -214,7 +216,8 @@ class Transport:
         # aiohttp's own read timeout starts only once the body is sent, which a hung gateway never lets happen.
         limit = asyncio.timeout(request.silence + CONNECT_S)
         self._failing_since = min(self._failing_since, began)
-        date = {"Date": formatdate(usegmt=True)} if began - self._failing_since > STUCK_S else {}
+        states_clock = began - self._failing_since > STUCK_S or time.time() - self._answered_at > IDLE_S
+        date = {"Date": formatdate(usegmt=True)} if states_clock else {}
         try:
             async with limit:
                 with self._watching(gateway, lambda: None if limit.expired() else limit.reschedule(0)) as watchdog:
@@ -233,7 +236,7 @@ class Transport:
                 is_sound = response.status == 429 and _is_for_a_partition(await response.read(), took_s)
                 self._patience.note(took_s, 200 if is_sound else response.status)
                 if response.status not in (429, 503):
-                    self._failing_since = math.inf
+                    self._failing_since, self._answered_at = math.inf, time.time()
                 self.gateways.answered(gateway, began, avoid=AVOID_HEADER in response.headers)
                 yield gateway, response
         except aiohttp.ClientConnectorCertificateError as error:

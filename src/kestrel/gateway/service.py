@@ -82,6 +82,7 @@ class Front:
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
+        api.note_date = self._stated_clocks.note_any_client
         self._marks = Marks(node.keyring, node.leaders, view, node.restore_lock)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))

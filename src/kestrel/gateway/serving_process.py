@@ -22,6 +22,7 @@ from kestrel.http.server import Server
 from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
+from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.keyring import Keyring
 from kestrel.log.route import Route
 from kestrel.net.admission import Origin
@@ -89,6 +90,8 @@ class ServingProcess:
         api.probation = lambda: self.view.probation
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
+        stated_clocks = StatedClocks(self.leaders)
+        api.note_date = stated_clocks.note_any_client
         self._handover = Handover(end, self._server.adopt)
         self._polls = KnownPolls(self._reads, SocketBatch(self._server))
         self._answered = POLLS, STREAMS
@@ -102,6 +105,7 @@ class ServingProcess:
             self.spawn(certificates.run())
         self.spawn(server.run())
         self.spawn(self._watch_node())
+        self.spawn(stated_clocks.run())
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         return self._tasks.create_task(work)

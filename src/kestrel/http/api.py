@@ -208,6 +208,8 @@ class Api:
         """The earliest of the tokens accepted since this was last reset."""
         self.guards: list[Callable[[Endpoint], None]] = []
         """Each may raise to refuse an authorized request. A connection's repeats of a direct request skip them."""
+        self.note_date: Callable[[str], None] = lambda date: None
+        """Takes the time that an authorized client states. A browser may not set `Date`, and sets `Kestrel-Date`."""
         self.query_names: Mapping[str, Collection[str]] = {}
         """The only query parameters that each endpoint takes, by method and path, as in `GET /v1/log`."""
         self._fixed: dict[tuple[str, str], Endpoint] = {}
@@ -260,6 +262,8 @@ class Api:
         if endpoint.access != Access.PUBLIC:
             token = self._authenticate(authorization)
             self._authorize(token, endpoint, params, query)
+            if date := headers.get("date") or headers.get("kestrel-date"):
+                self.note_date(date)
             for guard in self.guards:
                 guard(endpoint)
         self._check_names(endpoint, query)

@@ -1,6 +1,7 @@
 """Log time: the median of the replicas' clocks, so that one wrong clock neither closes windows nor hides staleness.
 
-Log time never falls, so it stands still rather than follow a jump that most clocks make together.
+Log time never falls, so it stands still rather than follow a jump that most clocks make together. After a restart,
+such a jump looks like downtime. So log time crosses a long gap only as far as clients show that time has passed.
 """
 
 from collections.abc import Iterable
@@ -18,7 +19,7 @@ STEP_MS = 5000
 """Log time follows a step of this size without question."""
 LEAP_MS = 600_000
 PROBATION_S = 10.0
-"""A gap of over `LEAP_MS` that looks like downtime is believed once the clocks have kept to it for this long."""
+"""A gap of over `LEAP_MS` is not believed sooner, so that senders have time to contradict it."""
 DOWNTIME_MS = 7 * 86_400_000
 SENDERS_WATCHED_S, SENDERS_SILENT_S = 3.0, 60.0
 """Events' times count as a clock once they have kept pace for the first, and until they stand still for the second."""
@@ -57,6 +58,10 @@ class Doubt(StrEnum):
     STORE_DIFFERS = (
         "clocks: they show a long pause, but etcd's are far behind them, so events are refused and answers are "
         "marked stale. Set right whichever clocks are wrong, and counting goes on by itself"
+    )
+    UNCONFIRMED = (
+        "clocks: they show a long pause that no client has confirmed, so windows stay open and answers are marked "
+        "stale. Check the time on the nodes. If it is right, any new event or `kestrel status` confirms it"
     )
     HOME_DOUBTS = "clocks: the partition doubts a long pause, so its stripes refuse events from after that"
 
@@ -157,11 +162,14 @@ class Listener(Protocol):
 
 
 class Senders:
-    """What the events that are refused after a long gap say of the time. A backlog's times stand still, or race."""
+    """What clients say of the time after a long gap. Live events keep pace; a backlog's times stand still, or race."""
 
     def __init__(self, now: Now) -> None:
         self._until = now.monotonic + SENDERS_HEEDED_S
-        self._newest_ms = 0
+        self.newest_ms = 0
+        """The latest time of an event that has reached this partition."""
+        self.agreed_ms = 0
+        """A time that a client's clock, or the log of another partition, was found to agree with."""
         self._paces: dict[int, _Pace] = {}
         """By band of events' times."""
         self._is_clock_until = self._others_differed_at = self._missed_at = float("-inf")
@@ -175,20 +183,24 @@ class Senders:
         band = time_ms // BAND_MS
         if time_ms > self.horizon(now) or (band in self._paces and time_ms <= self._paces[band].newest_ms):
             return
+        if now.monotonic < self._until:
+            self._note_pace(time_ms, band, now)
+        self.newest_ms = max(self.newest_ms, time_ms)
+
+    def _note_pace(self, time_ms: int, band: int, now: Now) -> None:
         earlier = map(self._paces.get, range(band - int(1000 * SENDERS_SILENT_S) // BAND_MS, band + 1))
         pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
         if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
-            silent_s = SENDERS_SILENT_S if time_ms > self._newest_ms else HIDDEN_SILENT_S
+            silent_s = SENDERS_SILENT_S if time_ms > self.newest_ms else HIDDEN_SILENT_S
             self._is_clock_until = max(self._is_clock_until, now.monotonic + silent_s)
         self._paces[band] = pace._replace(newest_ms=time_ms) if pace else _Pace(time_ms, time_ms, now.monotonic)
-        self._newest_ms = max(self._newest_ms, time_ms)
 
     def contradict(self, claimed: int, now: Now) -> bool:
         is_clock = now.monotonic <= self._is_clock_until and now.monotonic < self._until
         return is_clock and not self.confirm(claimed)
 
     def confirm(self, claimed: int) -> bool:
-        return claimed - self._newest_ms <= LEAP_MS
+        return claimed - self.newest_ms <= LEAP_MS
 
     def hear_of_others(self, now: Now) -> None:
         """Another partition's senders contradict the clocks."""
@@ -263,6 +275,9 @@ class Watch:
             if self._probation is not None and reading.earliest - log_time > LEAP_MS:
                 self.senders = self.senders or Senders(now)
                 doubt = self._contradiction(self.senders, reading.earliest, now) or doubt
+                if not doubt and reading.earliest - max(self.senders.newest_ms, self.senders.agreed_ms) > LEAP_MS:
+                    # A backlog takes log time along. Its sender might otherwise never get to an event of the present.
+                    return Dating(max(log_time, self.senders.newest_ms), reading.latest, Doubt.UNCONFIRMED)
         else:
             self._probation = self.senders = self._store_booted_ms = None
         if doubt:
@@ -301,7 +316,7 @@ class Watch:
             if seen_to_jump:
                 self.warning_ms = max(log_time, *(face.unstepped_ms for face in jumped))
             return Doubt.STEPPED
-        if claimed - known > DOWNTIME_MS:
+        if claimed - known - 1000 * (self._probation or 0) > DOWNTIME_MS:  # Waiting for a client is no downtime.
             self._probation = None
             return Doubt.LONG_GAP
         if claimed - log_time <= LEAP_MS:

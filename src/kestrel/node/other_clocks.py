@@ -1,20 +1,22 @@
-"""While a leader waits out a long gap, it asks clocks that its replicas don't share: etcd's, and those of the senders
-of other partitions. Whoever leads partition 0 collects what those senders show."""
+"""While a leader doubts a long gap, it asks clocks that its replicas don't share: etcd's, and those of the clients
+of other partitions. Whoever leads partition 0 collects what those clients show."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 import math
+import random
 import time
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import KestrelError
-from kestrel.ingest.stated_clocks import Stated
-from kestrel.log.logtime import HEARSAY_S, SENDERS_SILENT_S, Watch
+from kestrel.ingest.stated_clocks import Stated, nearest_to_now
+from kestrel.log.logtime import HEARSAY_S, LEAP_MS, SENDERS_SILENT_S, Senders, Watch
 from kestrel.times import until_tick
 from kestrel.topics import topic
 
@@ -22,6 +24,8 @@ if TYPE_CHECKING:
     from kestrel.node.node import Node
 
 EVERY_S = 1.0
+ASKED_LEADERS = 8
+"""At a time. In a larger cluster, the confirmation spreads from leader to leader."""
 
 
 @topic(0x32387041)
@@ -31,11 +35,21 @@ class CompareSenders(Struct, frozen=True):
     differ: bool
 
 
+@topic(0x5D1B7E46)
+@levels.since(7)
+class ConfirmTime(Struct, frozen=True):
+    """Answered with whether a client has stated about this time, or one of the node's logs has reached it."""
+
+    time_ms: int
+
+
 def install(node: Node) -> None:
     differed_at = far_behind_at = alike_at = -math.inf
+    client_ms = 0
 
     async def hear(stated: Stated) -> None:
-        nonlocal far_behind_at, alike_at
+        nonlocal far_behind_at, alike_at, client_ms
+        client_ms = nearest_to_now(client_ms, stated.client_ms)
         far_behind_at = time.monotonic() if stated.far_behind else far_behind_at
         alike_at = time.monotonic() if stated.alike else alike_at
 
@@ -46,11 +60,22 @@ def install(node: Node) -> None:
         is_stated = alike_at < time.monotonic() - SENDERS_SILENT_S <= far_behind_at
         return is_stated or time.monotonic() - differed_at <= HEARSAY_S
 
+    async def confirm(request: ConfirmTime) -> bool:
+        shown = client_ms, *(partition.log.last_time for partition in node.partitions.values())
+        return any(abs(request.time_ms - time_ms) <= LEAP_MS for time_ms in shown)
+
+    node.network.handle(ConfirmTime, confirm)
     node.network.handle(Stated, hear)
     node.network.handle(CompareSenders, compare)
 
 
 async def ask_senders(node: Node) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_ask_for_contradiction(node))
+        tasks.create_task(_ask_for_confirmation(node))
+
+
+async def _ask_for_contradiction(node: Node) -> None:
     async for watches in _doubting(node):
         now, senders = node.now(), [watch.senders for watch in watches if watch.senders]
         question = CompareSenders(any(each.contradict(now.wall_ms, now) for each in senders))
@@ -58,6 +83,23 @@ async def ask_senders(node: Node) -> None:
             if await node.leaders.call(0, question, bool, 2 * EVERY_S):
                 for each in senders:
                     each.hear_of_others(node.now())
+
+
+async def _ask_for_confirmation(node: Node) -> None:
+    async def ask(name: str, senders: list[Senders]) -> None:
+        question = ConfirmTime(node.now().wall_ms)
+        with contextlib.suppress(KestrelError):
+            # Below level 7, a gateway may not pass its clients' clocks on. Silence then has to count as consent.
+            if node.view.level < 7 or await node.network.call(name, question, bool, EVERY_S):
+                for each in senders:
+                    each.agreed_ms = question.time_ms
+
+    async for watches in _doubting(node):
+        routes, senders = node.view.home_routes(), [watch.senders for watch in watches if watch.senders]
+        leaders = list({route.leader for route in routes.values() if route.leader})
+        collectors = routes[0].nodes if 0 in routes else ()  # Any of them may have led when a client came.
+        asked = {*collectors, *random.sample(leaders, min(len(leaders), ASKED_LEADERS))}
+        await asyncio.gather(*(ask(name, senders) for name in asked))
 
 
 async def ask_store(node: Node) -> None:

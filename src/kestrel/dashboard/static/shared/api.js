@@ -8,6 +8,8 @@ const SILENCE_MS = 4000;
 const DOUBT_MS = 1100;
 const SIGN_OF_LIFE_MS = 400;
 const BETWEEN_MOVES_MS = 5000;
+/** After so long without an answer, the page states its clock. A cluster that was stopped meanwhile waits for that. */
+const IDLE_MS = 60_000;
 
 /** Where the pages are served from, without the last slash. Behind a proxy it may have a path. */
 export const ROOT = new URL(".", location.href).href.slice(0, -1);
@@ -48,6 +50,7 @@ export class Api {
   #signOfLifeMs = SIGN_OF_LIFE_MS;
   #movedAt = -Infinity;
   #lastToAnswer = ROOT;
+  #answeredAt = -Infinity;
   /** The gateways that have left a request unanswered, and have not been heard from since. */
   #silent = new Set();
   #probing = new Set();
@@ -211,6 +214,8 @@ export class Api {
     try {
       const headers = { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) };
       if (version !== undefined) headers["If-Version"] = version;
+      // A page may not set `Date`.
+      if (gateway === ROOT && Date.now() - this.#answeredAt > IDLE_MS) headers["Kestrel-Date"] = new Date().toUTCString();
       if (key) headers["Idempotency-Key"] = key;
       const request = { method, headers, body, signal: connection.signal, redirect: "error" };
       const response = await within(allowed, fetch(gateway + target, request));
@@ -219,6 +224,7 @@ export class Api {
       this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
       if (response.headers.has("Kestrel-Avoid")) this.#avoid(gateway);
       if (!response.ok) throw this.#problem(gateway, await within(SILENCE_MS, problemOf(response)));
+      this.#answeredAt = Date.now();
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       for (let read; !(read = await within(SILENCE_MS, reader.read())).done;) yield read.value;
     } catch (error) {
