@@ -42,3 +42,5 @@ No rule can then wait in one, and go on by itself in the other.
 
 After real downtime, a partition whose only senders are over 10 minutes slow waits for up to an hour. Idle partitions wait with
 it. If most of etcd's clocks are that slow, idle partitions close no window until those are set right.
+
+**Later:** silence no longer counts as consent. See [bug 1022](bug-1022-silence-confirmed-wrong-clocks.md).
