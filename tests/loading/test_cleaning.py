@@ -38,12 +38,23 @@ def test_other_files_than_tables_need_to_be_told(read, tmp_path, form):
 
 
 @pytest.mark.parametrize(("opening", "delimiter"), [("", ","), ("", "\t"), ("#Fields: ", "\t")])
-def test_a_table_is_cleaned_unless_verbatim(read, opening, delimiter):
+def test_a_table_is_cleaned_but_its_ids_only_if_it_is_told(read, opening, delimiter):
     rows = [EVENTS[0], *(each.values() for each in EVENTS)]
     text = opening + "".join(delimiter.join(map(str, row)) + "\n" for row in rows)
-    assert names(read(text).events) == names(read(text, "--clean").events) == CLEAN
+    assert names(read(text).events) == CLEAN[1:] and "--clean" in read(text).rejects[2]
+    assert names(read(text, "--clean").events) == CLEAN
     assert names(read(text, "--verbatim").events) == names(EVENTS)
     assert "keep one" in read(text, "--clean", "--verbatim").message
+
+
+def test_spaces_after_every_delimiter_are_a_style_and_no_part_of_an_id(read):
+    rows = [
+        "click, e1, a1, c1, 1799064000000, ",
+        "click, e2,a1,c1,1799064000000,",
+        "click, e3 , a1, c1, 1799064000000, x",
+    ]
+    result = read("\n".join(["type, id, advertiser, campaign, time, note", *rows, ""]))
+    assert (names(result.events), [*result.rejects]) == ([("e1", "a1", "c1")], [3, 4])
 
 
 def test_a_file_of_only_odd_events_has_them_all_among_its_rejects(read):

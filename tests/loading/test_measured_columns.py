@@ -1,4 +1,4 @@
-"""A column gives the same sum and view from any format, mapped or not. Otherwise its row is rejected."""
+"""Flags say how a column reaches its sum or view, in any format. What the cluster sums can only refuse it."""
 
 import csv
 import json
@@ -11,13 +11,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from kestrel.client import Access, Denied
-from kestrel.client.transport import Transport
 from kestrel.counting.reference import amount_of, key_of
 from kestrel.epochs import fields
-from kestrel.errors import Invalid, NotFound, Unavailable
+from kestrel.errors import Invalid, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted, with_measured_fields
+from kestrel.loading.messages import to_events
 from kestrel.loading.rows import Events
 from kestrel.loading.source import Layout, Source
 from tests.cluster import KESTREL, wait_until
@@ -25,6 +24,7 @@ from tests.serving.reading import ok, this_minute
 
 EVENT = {"type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
 MEASURED = Mapping(summed={"winPrice": ("click",)}, viewed=("Device Type",))
+AMOUNT, KEY = {"amounts": {"winPrice": "winPrice"}}, {"keys": {"Device Type": "Device Type"}}
 
 
 @pytest.fixture(params=["csv", "parquet", "ndjson"])
@@ -42,8 +42,7 @@ def load(request, tmp_path):
                 csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
         source = Source(str(path), Layout(), replace(MEASURED, **flags))
         (part,) = source.parts()
-        events, reasons = fitted(part.convert(), source.mapping, part.flaws, part.columns)
-        events = events.without(reasons)
+        events = part.events(source.mapping)
         lines = events.json.to_pylist()
         return [json.loads(line, parse_int=str) for line in lines], [each.reason for each in events.rejects]
 
@@ -57,39 +56,154 @@ def measured(events):
 @pytest.mark.parametrize(
     "names", [("winPrice", "Device Type"), ("WINPRICE", "device-type"), ("Win Price", "deviceType")]
 )
-@pytest.mark.parametrize("flags", [{}, {"drop_unmapped": True}, None])
-def test_a_column_reaches_its_field_however_it_is_spelled_and_whatever_else_reads_it(load, names, flags):
-    flags = {"columns": {"id": ("id", *names)}} if flags is None else flags
-    events, reasons = load(dict(zip(names, ([2.5], ["tv"]), strict=True)), **flags)
+@pytest.mark.parametrize("how", ["plain", "dropped", "joined", "moved"])
+def test_a_column_reaches_its_field_or_the_file_is_refused_with_the_flag_that_mends_it(load, names, how):
+    flags = {
+        "dropped": {"drop_unmapped": True},
+        "joined": {"columns": {"id": ("id", *names)}},
+        "moved": {"columns": {"user": names[:1], "server": names[1:]}},
+    }.get(how, {})
+    columns = dict(zip(names, ([2.5], ["tv"]), strict=True))
+    if names[0] == "winPrice" and how in ("plain", "joined"):
+        assert measured(load(columns, **flags)[0]) == [(2.5, "tv")]
+    else:
+        with pytest.raises(Invalid, match=f"pass --amount '?winPrice(={names[0]})?'?, or --without winPrice"):
+            load(columns, viewed=(), **flags)
+        with pytest.raises(Invalid, match=f"pass --key 'Device Type(={names[1]})?'"):
+            load(columns, summed={}, **flags)
+    flags |= {"amounts": {"winPrice": names[0]}, "keys": {"Device Type": names[1]}}
+    events, reasons = load(columns, **flags)
     assert (measured(events), reasons) == ([(2.5, "tv")], [])
+    assert load(columns, summed={}, viewed=(), **flags) == (events, reasons)
+
+
+def test_other_columns_keep_their_exact_names(load):
+    (event,), _ = load({"winPrice": ["0.0000125"], "WINPRICE": ["3"], "User Score": ["x"]}, summed={}, viewed=())
+    assert (event["winPrice"], event["WINPRICE"], event["User Score"]) == ("0.0000125", "3", "x")
+
+
+READ = {"1,234.75": 1234.75, "1.234,75": 1234.75, "1\u00a0234,75": 1234.75, "2,50": 2.5, "0,125": 0.125}
+READ |= {".5": 0.5, "+3": 3, " 07 ": 7, "1,234,567": 1234567, "1e3": 1000, "": 0, "NA": 0}
+READ |= {"2,50,000.00": 250_000, "1,05,00,000.50": 10_500_000.5, "2,5E-05": 0.000025}
+UNREAD = ["1,234", "1.234", "$2", "-1", "1e9", "1,23,4", "#N/A", ".", "inf"]
 
 
 @pytest.mark.parametrize("name", ["winPrice", "cost"])
 def test_an_amount_is_read_if_it_has_one_reading(load, name):
-    read = {"1,234.75": 1234.75, "1.234,75": 1234.75, "1\u00a0234,75": 1234.75, "2,50": 2.5, "0,125": 0.125}
-    read |= {".5": 0.5, "+3": 3, " 07 ": 7, "1,234,567": 1234567, "1e3": 1000, "": 0, "NA": 0}
-    unread = ["1,234", "1.234", "$2", "-1", "1e9", "1,23,4", "#N/A", "."]
-    events, reasons = load(
-        {name: [*read, *unread]}, nulls=("NA",), columns={"winPrice": (name,)} if name == "cost" else {}
-    )
-    assert [amount for amount, _ in measured(events)] == [*read.values()]
-    assert [reason.split(" is ")[0] for reason in reasons] == [f"winPrice {text!r}" for text in unread]
+    columns = {"winPrice": (name,)} if name == "cost" else {}
+    events, reasons = load({name: [*READ, *UNREAD]}, nulls=("NA",), columns=columns, **AMOUNT)
+    assert [amount for amount, _ in measured(events)] == [*READ.values()]
+    assert [reason.split(" is ")[0] for reason in reasons] == [f"winPrice {text!r}" for text in UNREAD]
 
 
-def test_a_point_that_groups_thousands_in_one_row_is_not_decimal_in_the_next(load):
-    events, reasons = load({"winPrice": ["750.000", "1.250.000"]})
-    assert [amount for amount, _ in measured(events)] == [1250000]
-    assert reasons == ["winPrice '750.000' is ambiguous; write 750000 or 750.0000"]
+def test_a_sum_changes_no_event_and_rejects_those_that_it_would_miss(load):
+    columns = {"winPrice": [*READ, *UNREAD, "2.5"]}
+    (events, reasons), (unchecked, _) = load(columns), load(columns, summed={})
+    assert [amount for amount, _ in measured(events)] == [1000, 0, 2.5]
+    assert all(each in unchecked for each in events) and len(events) + len(reasons) == len(unchecked)
+    assert reasons[0] == "winPrice '1,234.75' would miss its sum as written; pass --amount winPrice"
 
 
-def test_only_summed_types_are_checked_and_a_point_alone_is_decimal(load):
-    events, reasons = load({"type": ["impression", "click"], "winPrice": ["none", "1.234"]})
-    assert ([each["winPrice"] for each in events], reasons) == (["none", "1.234"], [])
+@pytest.mark.parametrize(
+    ("others", "decimal", "amounts"),
+    [
+        (["750"], None, []),
+        (["750"], ".", [3, 3000]),
+        (["750"], ",", [3000, 3]),
+        (["0.5"], None, [3, 3000]),
+        (["1,250,000"], None, [3, 3000]),
+        (["2,50"], None, [3000, 3]),
+        (["-45,90"], None, [3000, 3]),
+        (["1.250.000"], None, [3000, 3]),
+        (["0.5", "2,50"], None, []),
+        (["-1.250"], None, []),
+    ],
+)
+def test_an_amount_with_two_readings_needs_its_own_column_or_a_flag_to_decide(load, others, decimal, amounts):
+    cells = ["3.000", "3,000", *others]
+    events, reasons = load({"winPrice": cells, "rate": ["0.5"] * len(cells)}, decimal=decimal, **AMOUNT)
+    assert [amount for amount, _ in measured(each for each in events if each["id"] < "e2")] == amounts
+    assert sum("--decimal point" in reason for reason in reasons) == 2 - len(amounts)
+
+
+@pytest.mark.parametrize("others", [["750"], ["2,50"]])
+def test_a_sum_takes_no_point_that_may_group_thousands(load, others):
+    events, reasons = load({"winPrice": ["3.000", *others]})
+    assert "e0" not in [each["id"] for each in events] and "--amount winPrice" in reasons[0]
+
+
+def test_a_declared_comma_rejects_a_decimal_point(load):
+    events, reasons = load({"winPrice": ["0.5", "0,5"]}, decimal=",", **AMOUNT)
+    assert measured(events) == [(0.5, None)] and "with a decimal comma" in reasons[0]
+
+
+@pytest.mark.parametrize("load", ["parquet", "ndjson"], indirect=True)
+@pytest.mark.parametrize("decimal", [None, ","])
+@pytest.mark.parametrize("name", ["winPrice", "cost"])
+def test_a_stored_numbers_point_is_always_decimal(load, name, decimal):
+    columns = {"winPrice": (name,)} if name == "cost" else {}
+    for flags in {}, AMOUNT:
+        assert measured(load({name: [1.234]}, columns=columns, decimal=decimal, **flags)[0]) == [(1.234, None)]
+
+
+@pytest.mark.parametrize("is_pipe", [False, True])
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_mark_is_proven_from_any_part_of_a_file_and_never_in_a_pipe(tmp_path, is_pipe, step):
+    cells = ["2,50", *[""] * 12_000, "750.000"][::step]
+    rows = (f"e{n};click;a;c;1799064000000;{'x' * 200};{cell}\n" for n, cell in enumerate(cells))
+    (path := tmp_path / "log.csv").write_text("id;type;advertiser;campaign;time;note;winPrice\n" + "".join(rows))
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as cat:
+        source = Source(f"/dev/fd/{cat.stdout.fileno()}" if is_pipe else str(path), Layout(), Mapping(**AMOUNT))
+        parts = [part.events(source.mapping) for part in source.parts()]
+    sent = {json.loads(line).get("winPrice") for part in parts for line in part.json.to_pylist()}
+    assert len(parts) > 1 and sent == {None, "2.50"} | (set() if is_pipe else {"750000"})
+
+
+def test_only_summed_types_are_checked(load):
+    events, reasons = load({"type": ["impression", "click"], "winPrice": ["none", "1.25"]})
+    assert ([each["winPrice"] for each in events], reasons) == (["none", "1.25"], [])
+
+
+@pytest.mark.parametrize("load", ["parquet"], indirect=True)
+@pytest.mark.parametrize("flags", [{}, AMOUNT])
+def test_an_infinite_amount_is_rejected(load, flags):
+    events, reasons = load({"winPrice": [1.5, float("inf")]}, **flags)
+    assert measured(events) == [(1.5, None)] and "infinite" in reasons[0]
 
 
 @pytest.mark.parametrize(("value", "key"), [(" tv ", "tv"), (1.5, "1.5"), (7, "7"), ("", None)])
 def test_a_key_reads_as_in_a_text_table(load, value, key):
-    assert measured(load({"Device Type": [value]})[0]) == [(0, key)]
+    assert measured(load({"Device Type": [value]}, **KEY)[0]) == [(0, key)]
+
+
+@pytest.mark.parametrize("load", ["parquet", "ndjson"], indirect=True)
+def test_a_view_rejects_a_fraction_that_no_flag_makes_text(load):
+    assert load({"Device Type": [1.5]})[1] == [
+        "Device Type '1.5' would miss its view as written; pass --key 'Device Type'"
+    ]
+
+
+@pytest.mark.parametrize("flags", [{}, KEY])
+@pytest.mark.parametrize("value", ["2.38512E+16", 2.38512e16])
+def test_a_rounded_number_is_no_key(load, flags, value):
+    events, reasons = load({"Device Type": [value]}, **flags)
+    assert (events, len(reasons)) == ([], 1)
+
+
+async def test_only_the_sums_that_the_cluster_now_names_reject_a_row():
+    async def call(*_):
+        return SimpleNamespace(json=lambda: {"sums": [], "views": ["geo", "site"]})
+
+    mapping = await with_measured_fields(replace(MEASURED, without=("site",)), SimpleNamespace(call=call), 1.0)
+    assert (mapping.summed, mapping.viewed) == ({}, ("geo",))
+
+
+def test_a_consumer_stops_only_if_its_own_flags_would_drop_a_field():
+    messages = [json.dumps({"id": "e", **EVENT, name: "2,50"}).encode() for name in ("winPrice", "WIN_PRICE")]
+    with pytest.raises(Invalid, match="--amount winPrice"):
+        to_events(messages, replace(MEASURED, drop_unmapped=True))
+    for flags, price in ({"columns": {"id": ("id", "winPrice")}}, "2,50"), ({"drop_unmapped": True, **AMOUNT}, "2.50"):
+        assert json.loads(to_events(messages, replace(MEASURED, **flags)).json[0].as_py())["winPrice"] == price
 
 
 def test_an_unused_column_does_not_take_the_name_of_another(load):
@@ -120,7 +234,7 @@ def test_a_pipe_learns_of_a_type_and_a_sum_that_are_declared_while_it_runs(start
         wait_until(counts, "the first event")
         assert cluster.cli("cluster", "set", "--add-type", "sale").returncode == 0
         assert cluster.cli("replay", "--sum", "sale=netRevenue", "--from", "1h", "--yes").returncode == 0
-        error = pipe.communicate(f'2,sale,a,c,{minute},"1,234.75"\n3,sale,a,c,{minute},"1,234"\n')[1]
+        error = pipe.communicate(f'2,sale,a,c,{minute},1234.75\n3,sale,a,c,{minute},"1,234"\n')[1]
     assert "line 4: netRevenue '1,234' is ambiguous" in error
     wait_until(lambda: counts().get("types", {}).get("sale", {}).get("sum") == "1234.750000", "the sum")
 
@@ -130,9 +244,9 @@ def test_parquets_bytes_give_the_keys_that_text_would_or_are_rejected(tmp_path, 
     keys = ["DE", "New\u00a0York", "a\tb", "\u200fx"]
     rows = [{"id": "e", **EVENT, name: key} for key in [*map(str.encode, keys), "Köln".encode("latin-1")]]
     pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "log.parquet")
-    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
+    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {}, **KEY)
     (part,) = Source(str(path), Layout(), mapping).parts()
-    events, reasons = fitted(part.convert(), mapping, part.flaws, part.columns)
+    events, reasons = fitted(part.convert(), mapping, part.flaws)
     assert [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()] == keys
     assert reasons[4].startswith(f"{name} is not UTF-8")
 
@@ -153,29 +267,18 @@ def test_a_column_that_a_flag_replaces_fills_no_gap(load, drop_unmapped):
     assert measured(events) == [(2, None), (0, None)]
 
 
-@pytest.mark.parametrize("load", ["csv", "parquet"], indirect=True)
-def test_a_table_may_not_have_two_columns_for_one_sum(load):
-    with pytest.raises(Invalid, match="two columns"):
-        load({"Win Price": [None, "2"], "win_price": ["2000000"] * 2})
-
-
 @pytest.mark.parametrize("other", ["win_price", "WINPRICE"])
-@pytest.mark.parametrize("drop_unmapped", [False, True])
-def test_the_column_of_the_exact_name_is_read_and_its_like_fills_no_gap(load, other, drop_unmapped):
-    events, reasons = load({"winPrice": [None, "2"], other: ["2000000"] * 2}, drop_unmapped=drop_unmapped)
+@pytest.mark.parametrize("step", [1, -1])
+def test_the_column_of_the_exact_name_is_read_and_its_like_fills_no_gap(load, other, step):
+    events, reasons = load(dict([("winPrice", [None, "2"]), (other, ["2000000"] * 2)][::step]))
     assert (measured(events), reasons) == ([(0, None), (2, None)], [])
-
-
-@pytest.mark.parametrize("load", ["csv"], indirect=True)
-def test_a_text_table_stops_if_an_earlier_column_would_take_the_exact_ones_name(load):
-    with pytest.raises(Invalid, match="two columns"):
-        load({"WINPRICE": ["2000000"], "winPrice": ["2"]})
 
 
 @pytest.mark.parametrize("own", ["win_price", "winprice"])
 @pytest.mark.parametrize("drop_unmapped", [False, True])
 def test_a_flag_for_one_sum_leaves_another_of_a_like_name_alone(load, own, drop_unmapped):
     flags = {"summed": {"winPrice": ("impression",), own: ("click",)}, "columns": {"winPrice": ("usd",)}}
+    flags |= {"amounts": {own: own}} if drop_unmapped else {}
     events, _ = load({"usd": ["2", "2"], own: ["50", None]}, drop_unmapped=drop_unmapped, **flags)
     assert [(each["winPrice"], each.get(own)) for each in events] == [("2", "50"), ("2", None)]
 
@@ -186,16 +289,16 @@ def test_a_whole_number_gives_its_digits_as_a_key_unless_it_has_lost_some(tmp_pa
     table = pa.Table.from_pylist([{"id": "e", **EVENT}] * 2)
     numbers = pa.array([138123456789, 2**60]).cast(kind, safe=False)
     pq.write_table(table.append_column(name, numbers), path := tmp_path / "log.parquet")
-    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {})
+    mapping = replace(MEASURED, columns={"Device Type": (name,)} if name == "kind" else {}, **KEY)
     (part,) = Source(str(path), Layout(), mapping).parts()
-    events, reasons = fitted(part.convert(), mapping, part.flaws, part.columns)
+    events, reasons = fitted(part.convert(), mapping, part.flaws)
     keys = [json.loads(line)["Device Type"] for line in events.without(reasons).json.to_pylist()]
     assert keys == ["138123456789", str(2**60)][: 1 if kind == pa.float64() else 2]
 
 
 def test_half_an_emoji_does_not_hide_a_price():
-    line = json.dumps({"id": "e", **EVENT, "title": "\ud83d", "WINPRICE": "1,000.00"}) + "\n"
-    events, _ = fitted(Events(np.array([1]), pa.array([line])), MEASURED, {})
+    line = json.dumps({"id": "e", **EVENT, "title": "\ud83d", "winPrice": "1,000.00"}) + "\n"
+    events, _ = fitted(Events(np.array([1]), pa.array([line])), replace(MEASURED, **AMOUNT), {})
     assert json.loads(events.json[0].as_py())["winPrice"] == "1000.00"
 
 
@@ -223,15 +326,3 @@ async def test_a_gateway_that_has_not_heard_of_a_sum_asks_its_peers(reaches_stor
     with pytest.raises(Unavailable, match="latest epoch"):
         await answers.get(None)
     assert failures == ["dead"] * 2, "a peer that is needed must be asked again"
-
-
-async def test_an_import_does_not_turn_from_a_failing_gateway_to_one_that_names_no_fields():
-    async def exchange(request, _):
-        status = next(statuses) if "fields" in request.path else 403 if "epochs" in request.path else 200
-        error = {503: Unavailable, 404: NotFound, 403: Denied}.get(status)
-        return SimpleNamespace(status=status, retry_after=0, error=lambda: error("no"), json=dict)
-
-    statuses, transport = iter([503, 404, 404]), Transport(Access(("http://127.0.0.1:1", "http://127.0.0.1:2"), "t"))
-    transport.exchange = exchange
-    with pytest.raises(Unavailable, match="summed fields"):
-        await with_measured_fields(Mapping(), transport, 10)

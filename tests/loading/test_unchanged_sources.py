@@ -3,7 +3,6 @@
 import json
 import subprocess
 import time
-from dataclasses import replace
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -11,7 +10,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from kestrel.errors import Conflict
-from kestrel.loading import loader
 from kestrel.sources.endpoint import Keeper
 from kestrel.sources.wire import Claim
 from tests.loading.test_sources import HEADER, load  # noqa: F401
@@ -67,14 +65,11 @@ def test_this_release_and_0_5_0_take_turns_at_a_source_that_they_read_differentl
     assert not load.run(*write(5)) and load.clicks == 5
 
 
-def test_dropped_columns_may_not_swap_their_names_if_a_sum_reads_one(load, monkeypatch):
-    async def with_a_sum(mapping, *_):
-        return replace(mapping, summed={"price": ("click",)})
-
-    monkeypatch.setattr(loader, "with_measured_fields", with_a_sum)
+def test_dropped_columns_may_not_swap_their_names_if_a_sum_reads_one(load):
+    flags = "--drop-unmapped", "--amount", "price"
     rows = [row.replace(",n", ",4,") for row in load.rows[:2]]
-    assert not load.run(load.write(rows[:1], header=HEADER.replace("note", "price,floor")), "--drop-unmapped")
-    assert "other names" in load.run(load.write(rows, header=HEADER.replace("note", "floor,price")), "--drop-unmapped")
+    assert not load.run(load.write(rows[:1], header=HEADER.replace("note", "price,floor")), *flags)
+    assert "other names" in load.run(load.write(rows, header=HEADER.replace("note", "floor,price")), *flags)
 
 
 async def test_a_leader_of_0_5_0_is_sent_no_claim_that_it_can_not_read():

@@ -71,8 +71,12 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
     add("--value", action="append", default=[], metavar="FIELD:OLD=NEW", help="replace a value: type:1=impression")
     add("--null", action="append", default=[], metavar="TEXT", help="a text that means 'no value', such as NA")
     add("--click-column", metavar="COLUMN", help="each row is an impression, and also a click where this is 1")
+    add("--amount", action="append", default=[], metavar="FIELD[=COLUMN]", help="a sum's field: read 1,234.50 or 2,50")
+    add("--decimal", choices=("point", "comma"), help="what 1.250 and 1,250 mean, if their column doesn't show it")
+    add("--key", action="append", default=[], metavar="FIELD[=COLUMN]", help="a view's field: read it as text")
+    add("--without", action="append", default=[], metavar="FIELD", help="let these events miss that sum or view")
     add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
-    add("--clean", action="store_true", help="clean ids and names in JSON and Parquet too, as in text tables")
+    add("--clean", action="store_true", help="trim ids and names, and give their accents one spelling")
     add("--verbatim", action="store_true", help="take text exactly as written: spaces, accents, names such as 2.0")
     add("--time-format", metavar="FORMAT", help="s, ms, us, ns, excel, or a pattern: '%%d/%%m/%%Y %%H:%%M:%%S'")
     add("--tz", metavar="ZONE", help="the zone of times without an offset: UTC, Asia/Shanghai or +08:00")
@@ -156,6 +160,14 @@ def _field(name: str) -> str:
     return column_key(name) if column_key(name) in FIELDS else name.strip()
 
 
+def _named_columns(items: Sequence[str], flag: str) -> dict[str, str]:
+    given = (item for each in items for item in each.split(","))
+    pairs = [_pair(item if "=" in item else f"{item}={item}", flag, "price") for item in given]
+    if len({_field(name) for name, _ in pairs}) < len(set(pairs)):
+        raise Invalid(f"{flag} names a field twice; keep one")
+    return {_field(name): column for name, column in pairs}
+
+
 def mapping_of(args: argparse.Namespace) -> Mapping:
     pairs = [_pair(item, "--map", "campaign=creative_id") for items in args.map for item in items.split(",")]
     constants = [_pair(item, "--set", "advertiser=acme") for item in args.set]
@@ -178,8 +190,19 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
             raise Invalid(f"--value names {name}:{old} twice; keep one")
     if args.clean and args.verbatim:
         raise Invalid("--clean and --verbatim contradict each other; keep one")
+    columns = {_field(name): tuple(names.split("+")) for name, names in pairs}
+    amounts, keys = _named_columns(args.amount, "--amount"), _named_columns(args.key, "--key")
+    for name, column in (amounts | keys).items():
+        if column != name and name in (*columns, *(_field(each) for each, _ in constants)):
+            raise Invalid(f"{name} has two columns or values; leave ={column} out")
+        if "." in column:  # It may be a path, and only --map follows those.
+            columns.setdefault(name, (column,))
     return Mapping(
-        columns={_field(name): tuple(columns.split("+")) for name, columns in pairs},
+        columns=columns,
+        amounts=amounts,
+        keys=keys,
+        decimal={"point": ".", "comma": ","}.get(args.decimal),
+        without=tuple(args.without),
         constants={_field(name): value for name, value in constants},
         values=values,
         nulls=tuple(args.null),
@@ -202,7 +225,7 @@ def _layout(args: argparse.Namespace) -> Layout:
 def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, duplicates: Duplicates) -> None:
     for source in sources:
         for part in usable_parts(source, from_line):
-            events = part.convert().since(from_line)
+            events = part.events(source.mapping).since(from_line)
             rejected = list(events.rejects)
             for batch in events.batches(BODY_BYTES):
                 duplicates.add(source.name, batch.lines, decoded := batch.decoded(source.mapping.added_types or ()))

@@ -1,41 +1,53 @@
-"""Reads an amount as people and spreadsheets write it, if it can be read in only one way."""
+"""Reads an amount as people and spreadsheets write it. A *mark* is the point or comma before its fraction."""
 
 import re
+from collections.abc import Collection
+
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from kestrel.counting.reference import amount_of
 
 PLAIN = r"(?:0|[1-9][0-9]{0,8})(?:\.[0-9]+)?"
 """Most of what a sum takes as it is."""
 EITHER = r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}"
-"""Its mark may be decimal, or group thousands."""
+"""Its point or comma may be the mark, or group thousands."""
 _SPACES = " \u00a0\u202f\u2009'\u2019"
+_LAKHS = r"|[1-9][0-9]?(?:,[0-9]{2})+,[0-9]{3}"
 _SPELLINGS = {
     mark: re.compile(
-        rf"\+?(?=.*[0-9])(?P<whole>[0-9]*|[1-9][0-9]{{0,2}}(?P<gap>[{gaps}])[0-9]{{3}}(?:(?P=gap)[0-9]{{3}})*)"
-        rf"(?:[{mark}](?P<fraction>[0-9]*))?"
+        rf"\+?(?=[{mark}]?[0-9])(?P<whole>[0-9]*|(?!.*[eE])"
+        rf"(?:[1-9][0-9]{{0,2}}(?P<gap>[{gaps}])[0-9]{{3}}(?:(?P=gap)[0-9]{{3}})*{lakhs}))"
+        rf"(?:[{mark}](?P<fraction>[0-9]*))?(?P<exponent>[eE][-+]?[0-9]+)?"
     )
-    for mark, gaps in ((".", "," + _SPACES), (",", "." + _SPACES))
+    for mark, gaps, lakhs in ((".", "," + _SPACES, _LAKHS), (",", "." + _SPACES, ""))
 }
 
 
-def has_decimal_comma(text: str) -> bool:
-    return bool(_SPELLINGS[","].fullmatch(text)) and not _SPELLINGS["."].fullmatch(text)
+def marks_in(texts: pa.Array) -> set[str]:
+    """The marks that a column's values prove. A refund or `$2,50` is no amount, but proves one too."""
+    clear = texts.filter(pc.invert(pc.match_substring_regex(texts, rf"^\D*{EITHER}\D*$")))
+    return {
+        mark
+        for mark, gap in (".,", ",.")
+        if pc.match_substring_regex(clear, rf"^[^{mark}]*[{mark}]\d[^.,]*$|\d[{gap}]\d\d\d?[{gap}]\d{{3}}\b").true_count
+    }
 
 
-def is_written_amount(text: str) -> bool:
-    return any(spelling.fullmatch(text) for spelling in _SPELLINGS.values())
-
-
-def plain(text: str, among_decimal_commas: bool) -> str:
+def plain(text: str, declared: str | None, proven: Collection[str]) -> str:
     """The amount as a sum takes it. Raises `ValueError`, with the rest of a sentence about `text`."""
-    if re.fullmatch(EITHER, text) and ("," in text or among_decimal_commas):
-        raise ValueError(f"is ambiguous; write {re.sub('[.,]', '', text)} or {text.replace(',', '.')}0")
-    if amount_of(text) is None and (found := _SPELLINGS["."].fullmatch(text) or _SPELLINGS[","].fullmatch(text)):
-        whole = re.sub("[^0-9]", "", found["whole"]).lstrip("0") or "0"
-        text = f"{whole}.{found['fraction'] or ''}".removesuffix(".")
-    if amount_of(text) is None:
+    marks: Collection[str] = declared or ".,"
+    if not declared and re.fullmatch(EITHER, text) and len(marks := proven) != 1:
         raise ValueError(
-            "is summed, but is not a plain number from 0 to below 1000000000; mend it, "
-            "name it with --null if it means no value, or pass --verbatim to count the event without it"
+            f"is ambiguous: it may be {re.sub('[.,]', '', text)} or {text.replace(',', '.')}0; "
+            "pass --decimal point or --decimal comma"
         )
-    return text
+    for found in filter(None, (_SPELLINGS[mark].fullmatch(text) for mark in marks)):
+        whole = re.sub("[^0-9]", "", found["whole"]).lstrip("0") or "0"
+        number = f"{whole}.{found['fraction'] or ''}".removesuffix(".") + (found["exponent"] or "")
+        if amount_of(number) is not None:
+            return number
+    written = f" with a decimal {'point' if declared == '.' else 'comma'}" if declared else ""
+    raise ValueError(
+        f"is not a number from 0 to below 1000000000{written}; mend it, or name it with --null if it means no value"
+    )

@@ -6,6 +6,7 @@ if a loader cleaned it, and only the user knows whether there is such a route. S
 
 import ipaddress
 from enum import Enum
+from functools import reduce
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -24,6 +25,8 @@ class Spelling(Enum):
     VERBATIM = "verbatim"
     UNDECLARED = "undeclared"
     """Optional fields are cleaned. An event is rejected if cleaning would change its id or one of its names."""
+    TABLE = "table"
+    """A text table without either flag. It is cleaned, but a row is rejected if that would change its id."""
 
 
 def cleaned(field: str, text: pa.Array) -> pa.Array:
@@ -39,6 +42,14 @@ def cleaned(field: str, text: pa.Array) -> pa.Array:
 def reject_changed(field: str, written: pa.Array, clean: pa.Array, faults: Faults) -> None:
     if not clean.equals(written):
         faults.add(mask_of(pc.not_equal(written, clean)), lambda row: why_rejected(field, written[row].as_py()))
+
+
+def unspaced(written: pa.Array, clean: pa.Array, columns: list[pa.Array]) -> pa.Array:
+    """Without its leading spaces where the row has some after every delimiter, since that is the file's style."""
+    if clean.equals(written):
+        return written
+    is_style = reduce(pc.and_, (pc.match_substring_regex(each, "^( |$)") for each in columns[1:]), pa.scalar(True))
+    return pc.if_else(is_style, pc.utf8_ltrim(written, " "), written)
 
 
 def why_rejected(field: str, written: str) -> str:

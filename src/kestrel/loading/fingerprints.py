@@ -62,7 +62,7 @@ def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tup
     too_new = dict.fromkeys(valid[is_new].tolist(), f"time is in the future, by the cluster's clock, {clock}")
     json = (part.convert_for_digest() if part.convert_for_digest else events).json
     whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
-    events, flawed = fitted(events, mapping, part.flaws, part.columns, part.commas)
+    events, flawed = fitted(events, mapping, part.flaws, part.marks)
     is_known = _among(was_taken, numbers - 1)
     for index in valid[is_known].tolist() if flawed else ():
         flawed.pop(index, None)  # It is too late to mend it.
@@ -117,7 +117,7 @@ class Comparison:
 
     def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
         self._known = known
-        self._sends_dropped = mapping.drop_unmapped and bool(mapping.by_name)
+        self._sends_dropped = mapping.drop_unmapped and bool(mapping.renamed)
         """Then events may have columns that their digest lacks."""
         self._salt = b"" if mapping.id_salt is None else _digest_of(mapping.id_salt)
         self._flags = {flag: _digest_of(value) for flag, value in mapping.flags().items() if value}

@@ -51,7 +51,7 @@ def with_needed_keys(batches: Iterator[Events], mapping: Mapping) -> Iterator[Ev
     Any row may lack a key, so only its absence from all shows a typing error. By then nothing must have been sent,
     because a second import would only add duplicates of the events that lack the field.
     """
-    missing, held, size = mapping.needed_keys, [], 0
+    missing, held, size = {*mapping.needed_keys, *mapping.renamed}, [], 0
     first: dict[str, Any] | None = None
     for events in batches:
         held.append(events)

@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -18,7 +18,7 @@ from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
 from kestrel.loading.duplicates import Duplicates
-from kestrel.loading.measures import fitted, with_measured_fields
+from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject
 from kestrel.loading.source import Part, Source, check_start, parts_from, read_next
@@ -67,9 +67,8 @@ class Loader:
 
     async def _learn_fields(self, sources: Sequence[Source]) -> None:
         mapping = await with_measured_fields(sources[0].mapping, self._client.transport, self._patience)
-        with suppress(NotFound):  # Release 0.4.0 has no added types.
-            types = (await self._get("/v1/types"))["types"]
-            mapping = replace(mapping, added_types=tuple(name for name in types if name not in BUILT_IN_TYPES))
+        types = (await self._get("/v1/types"))["types"]
+        mapping = replace(mapping, added_types=tuple(name for name in types if name not in BUILT_IN_TYPES))
         for source in sources:
             source.mapping = mapping
 
@@ -136,12 +135,7 @@ class Loader:
                     tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = await asyncio.to_thread(part.convert)
-        if source.mapping.measured and not self._claimant:
-            events, reasons = await asyncio.to_thread(
-                fitted, events, source.mapping, part.flaws, part.columns, part.commas
-            )
-            events = events.without(reasons)
+        events = await asyncio.to_thread(part.convert if self._claimant else partial(part.events, source.mapping))
         events = events.since(start[1])
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):

@@ -1,8 +1,10 @@
 """Says where each field of an event comes from, and turns rows into events."""
 
+import shlex
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +14,7 @@ from kestrel.counting.types import BUILT_IN_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.loading import cleaning, jsontext, values
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, closest, column_key, mask_of, measure_key, shown
+from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, measure_key, shown
 from kestrel.loading.timeformat import TimeFormat
 
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
@@ -29,7 +31,7 @@ def advice_on(missing: Collection[str]) -> str:
     if name := next((name for name in REQUIRED[1:] if name in missing), None):
         constant = "" if name == "time" else f", or give a constant with --set {name}=VALUE"
         advice.append(f"name the right one, as in --map {name}=COLUMN{constant}")
-    return "; ".join(advice) or "check the spelling in --map and --click-column"
+    return "; ".join(advice) or "check the spelling in --map, --amount, --key and --click-column"
 
 
 @dataclass(frozen=True)
@@ -50,14 +52,20 @@ class Mapping:
     """Gives a file made ids of its own."""
     added_types: tuple[str, ...] | None = ()
     """Those that the cluster has. None leaves it to the cluster to reject the others."""
+    amounts: dict[str, str] = field(default_factory=dict)
+    """The fields that are read as amounts, each with its column. A field that another flag fills ignores that."""
+    keys: dict[str, str] = field(default_factory=dict)
+    """Likewise for those that are read as a view's keys."""
+    decimal: str | None = None
+    """The decimal mark of amounts that are written as text."""
     summed: dict[str, tuple[str, ...]] = field(default_factory=dict)
-    """The fields that the cluster sums, and for which types."""
-    formerly_summed: frozenset[tuple[str, str]] = frozenset()
-    """The types and fields among them that it no longer names. They are still fitted, but reject no amount."""
+    """The fields that the cluster sums, and for which types. They can refuse a file or a row, but change no event."""
     viewed: tuple[str, ...] = ()
-    """The fields of its views."""
-    knows_fields: bool | None = None
-    """Whether the cluster has named those two. None until it is asked."""
+    """Likewise the fields of its views."""
+    coverage: list[dict[str, Any]] = field(default_factory=list)
+    """From when each sum and view applies, as `/v1/measured-fields` says it."""
+    without: tuple[str, ...] = ()
+    """Fields of sums and views that these events may miss."""
     for_digest: bool = False
     """Gives the events of which sources store a digest. Those may depend on neither the cluster nor the release."""
 
@@ -75,6 +83,11 @@ class Mapping:
             raise Invalid(f"{min(both)} has both --map and --set; keep one")
         if self.click_column and "type" in {*self.columns, *self.constants}:
             raise Invalid("--click-column decides each event's type, so leave out --map type and --set type")
+        named = {**self.amounts, **self.keys}
+        if own := named.keys() & FIELDS:
+            raise Invalid(f"--amount and --key are for other fields than {min(own)}, which every event may have")
+        if len(self.renamed) < len(named.keys() - {*self.columns, *self.constants}):
+            raise Invalid("--amount and --key name one column for two fields; fill one of them with --map")
         if unknown := self.values.keys() - {*FIELDS, *self.columns}:
             raise Invalid(f"--value names {min(unknown)!r}, which is not a field; the fields are {', '.join(FIELDS)}")
 
@@ -85,7 +98,7 @@ class Mapping:
     @property
     def is_identity(self) -> bool:
         changes = (self.columns, self.constants, self.values, self.nulls, self.click_column, self.drop_unmapped)
-        return self.time.is_default and not any(changes) and not self.make_ids
+        return self.time.is_default and not (any(changes) or self.make_ids or self.renamed)
 
     @property
     def sources(self) -> dict[str, tuple[str, ...]]:
@@ -94,7 +107,7 @@ class Mapping:
         named = {**{name: (name,) for name in FIELDS if name not in fixed}, **self.columns}
         return {name: tuple(map(column_key, columns)) for name, columns in named.items()}
 
-    @property
+    @cached_property
     def read_keys(self) -> set[str]:
         return {key for keys in self.sources.values() for key in keys} | self.needed_keys
 
@@ -111,29 +124,44 @@ class Mapping:
     def measured(self) -> set[str]:
         return {*self.summed, *self.viewed} - {*FIELDS}
 
-    @property
-    def by_name(self) -> set[str]:
-        """The `measure_key` of each measured field that no flag fills, and so comes from the column of its name."""
-        return {measure_key(name) for name in self.measured if not self.flags_for(name)}
+    @cached_property
+    def renamed(self) -> dict[str, str]:
+        """By a column's key, the field that --amount or --key makes of it."""
+        named = {**self.amounts, **self.keys}
+        return {column_key(named[name]): name for name in named if name not in (*self.columns, *self.constants)}
 
-    def flags_for(self, measured: str) -> list[str]:
-        """The names in --map and --set that fill a measured field. One that is exactly another's fills only that."""
-        return closest(measured, sorted({*self.columns, *self.constants} - (self.measured - {measured})))
+    def keeps(self, key: str) -> bool:
+        """Whether a column stays in the event. One that --map reads alone moves to its field instead."""
+        if not self.for_digest and (key in self.renamed or (key in self._joined_keys and not self.drop_unmapped)):
+            return True
+        return not (self.drop_unmapped or key in self.read_keys)
 
-    def passed_over(self, measured: str, names: Collection[str]) -> set[str]:
-        """Those of a table's columns that are named like a measured field, while another is named more exactly."""
-        return {name for name in names if measure_key(name) == measure_key(measured)} - {*closest(measured, names)}
+    @cached_property
+    def _joined_keys(self) -> set[str]:
+        joined = (keys for name, keys in self.sources.items() if len(keys) > 1 and name != "time")
+        return {key for keys in joined for key in keys} - {*FIELDS}
 
-    def also_kept(self, keys: Iterable[str]) -> set[str]:
-        """Those of these columns that stay in an event, although a field reads them or unmapped ones are dropped."""
-        measured = set() if self.for_digest else self.by_name
-        kept = {key for key in (keys if self.drop_unmapped else self.read_keys) if measure_key(key) in measured}
-        return kept - {*FIELDS}
+    def is_own_digest(self, names: dict[str, str]) -> bool:
+        """Whether `for_digest` changes nothing for a text table with these `Rows.names`."""
+        is_respelled = any(key != name and self.keeps(key) and key not in FIELDS for key, name in names.items())
+        has_source = any(name.startswith("source_") for name in (*names, *self.columns, *self.constants))
+        return not (self.renamed or self._joined_keys or is_respelled or has_source)
 
-    def is_own_digest(self, keys: Collection[str]) -> bool:
-        """Whether `for_digest` changes nothing for a text table with these columns."""
-        names = (*keys, *self.columns, *self.constants)
-        return not (self.also_kept(keys) or any(name.startswith("source_") for name in names))
+    def check_measured(self, names: Collection[str]) -> None:
+        """Raises if a sum or view would miss one of these columns, because it is spelled otherwise or not kept."""
+        flagged = {*self.columns, *self.constants, *self.amounts, *self.keys}
+        for wanted in sorted(self.measured - flagged):
+            if wanted in names and self.keeps(key := column_key(wanted)) and key not in self.renamed:
+                continue
+            for name in (*flagged, *names):
+                if measure_key(name) == measure_key(wanted) and (name == wanted or name not in self.measured):
+                    flag, reader = ("--amount", "sum") if wanted in self.summed else ("--key", "view")
+                    pair = shlex.quote(wanted if name == wanted else f"{wanted}={name}")
+                    advice = "spell it so in your flags" if name in flagged else f"pass {flag} {pair}"
+                    raise Invalid(
+                        f"a {reader} reads the field {shown(wanted)}, and would miss {shown(name)}; {advice}, "
+                        f"or --without {shlex.quote(wanted)} if it should not read that"
+                    )
 
     def flags(self) -> dict[str, object]:
         """What each flag says, in a form that doesn't depend on how it was typed. Sources store digests of these."""
@@ -148,29 +176,23 @@ class Mapping:
             **self.time.flags(),
         }
 
-    def check_columns(self, names: Iterable[str], where: str, keeps_spelling: bool = False) -> None:
-        """Without `keeps_spelling`, only the first column of each `column_key` keeps its name."""
+    def check_columns(self, names: Iterable[str], where: str) -> None:
         names = list(names)
         keys = [column_key(name) for name in names]
-        if missing := sorted(self.needed_keys - set(keys)):
+        if missing := sorted({*self.needed_keys, *self.renamed} - set(keys)):
             raise Invalid(
                 f"no column is named {' or '.join(missing)} {where}, which has {', '.join(map(shown, names[:30]))}; "
                 + advice_on(missing)
             )
-        if twice := sorted(key for key in self.read_keys if keys.count(key) > 1):
+        if twice := sorted(key for key in {*self.read_keys, *self.renamed} if keys.count(key) > 1):
             raise Invalid(f"two columns are named {twice[0]} {where}; rename one")
-        for measured in sorted(name for name in self.measured if not self.flags_for(name)):
-            alike = closest(measured, names)
-            if alike and not keeps_spelling and (first := names[keys.index(column_key(alike[0]))]) != alike[0]:
-                alike.insert(0, first)
-            if len(alike) > 1:
-                advice = "rename the unwanted one" if column_key(alike[0]) == column_key(alike[1]) else "--map one"
-                both = " and ".join(map(shown, alike))
-                raise Invalid(f"a sum or view could read two columns {where}, {both}; {advice}")
 
     def kept_name(self, name: str, keys: Collection[str]) -> str:
         """The name under which an unmapped column is kept. It must not be a field's, or among its row's other keys."""
-        fields = (*FIELDS, *self.columns, *self.constants)
+        renamed = {} if self.for_digest else self.renamed
+        if column_key(name) in renamed:
+            return renamed[column_key(name)]
+        fields = (*FIELDS, *self.columns, *self.constants, *renamed.values())
         if name not in fields:
             return name
         kept = f"source_{name}"
@@ -185,14 +207,14 @@ class Mapping:
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
         by_key = {column_key(name): column for name, column in plain.items()}
         members = self._fields(by_key, rows, faults)
-        kept_keys = set() if self.drop_unmapped else by_key.keys() - self.read_keys
-        if rows.rest is None:
-            kept_keys |= self.also_kept(by_key)
+        names = {} if self.for_digest else rows.names
         for name, column in plain.items():
-            if column_key(name) in kept_keys:
+            if rows.rest is None and self.keeps(column_key(name)) and name not in rows.paths:
                 kept = column if self.for_digest else values.as_kept(column)
                 kept = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
-                members[self.kept_name(name, by_key)] = kept
+                members[self.kept_name(name if name in FIELDS else names.get(name, name), by_key)] = kept
+        numbers = {*rows.numeric, *(key for key, column in by_key.items() if values.is_number(column.type))}
+        numeric = [name for name, keys in self.sources.items() if numbers.issuperset(keys) and name not in self.values]
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False
@@ -206,7 +228,7 @@ class Mapping:
             members["type"] = _TYPES.take((np.diff(order, prepend=-1) == 0).astype(np.int8))
         rejects = [Reject(int(rows.lines[row]), reason, _content(rows, row)) for row, reason in faults.reasons.items()]
         rejects = sorted(rows.rejects + rejects, key=lambda reject: reject.line)
-        return Events(rows.lines[order], jsontext.objects(members.items(), rest), rejects)
+        return Events(rows.lines[order], jsontext.objects(members.items(), rest), rejects, numeric=numeric)
 
     def _fields(self, columns: dict[str, pa.Array], rows: Rows, faults: Faults) -> dict[str, pa.Array]:
         count = len(rows.lines)
@@ -217,7 +239,7 @@ class Mapping:
             if all(key in columns for key in keys):
                 decode = rows.decoders.get(name)
                 parts = [values.each(columns[key], decode) if decode else columns[key] for key in keys]
-                fields[name] = self._field(name, parts, faults)
+                fields[name] = self._field(name, parts, [*columns.values()], faults)
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
@@ -230,7 +252,7 @@ class Mapping:
         fields["time"] = pa.array(self.time.read(fields["time"], faults))
         return {name: fields.pop(name) for name in FIELDS if name in fields} | fields
 
-    def _field(self, name: str, columns: list[pa.Array], faults: Faults) -> pa.Array:
+    def _field(self, name: str, columns: list[pa.Array], row: list[pa.Array], faults: Faults) -> pa.Array:
         if name == "time" and len(columns) == 1 and pa.types.is_timestamp(columns[0].type):
             return columns[0]
         as_text = values.as_text if name in FIELDS else partial(values.as_kept_text, for_digest=self.for_digest)
@@ -239,6 +261,9 @@ class Mapping:
         if self._rejects_changes(name):
             for before, after in zip(written, parts, strict=True):
                 cleaning.reject_changed(name, before, after, faults)
+        elif name == "id" and self.spelling is Spelling.TABLE:
+            for before, after in zip(written, parts, strict=True):
+                cleaning.reject_changed(name, cleaning.unspaced(before, after, row), after, faults)
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
         for part in parts if name in NAMES and len(parts) > 1 and not self.verbatim else ():
             values.refuse_rewritten_numbers(name, part, faults, whole_too=False)

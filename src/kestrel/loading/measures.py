@@ -1,192 +1,150 @@
-"""Fits events to the cluster's sums and views, whatever format they came from.
+"""Reads the fields that `--amount` and `--key` name, and rejects the rows that a sum or view would miss.
 
-Those read a field by its exact name, and pass over a value that they can't use. An event can't be corrected once its
-id is used, so both are settled before it is sent.
+Sums and views read a field by its exact name, and pass over a value that they can't use. An event can't be corrected
+once its id is used, so both are settled before it is sent. Only flags change an event. What the cluster says can only
+reject one.
 """
 
 import re
+import shlex
 from collections import defaultdict
-from collections.abc import Collection, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from decimal import Decimal
-from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.client.errors import Denied
 from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
-from kestrel.errors import NotFound, Unavailable
 from kestrel.loading import amounts, values
-from kestrel.loading.commas import DecimalCommas
-from kestrel.loading.jsonrows import changed
+from kestrel.loading.jsonrows import changed, mapped
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.members import Members, mend_half_pairs
-from kestrel.loading.rows import Events, Integers, Mask, mask_of, measure_key, shown
+from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
 
-EPOCHS_S = 5.0
-"""An import must not wait out an outage that holds up only the list of epochs."""
+Marks = Callable[[str], set[str]]
+"""For a field, the decimal marks that its column proves elsewhere in the file."""
+
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
 _SHORT_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,2})?")
-_PLAIN_AMOUNT = f'"{amounts.PLAIN}"|{amounts.PLAIN}'
 
 
 async def with_measured_fields(mapping: Mapping, transport: Transport, patience: float) -> Mapping:
-    """The mapping keeps those that it has: a restored cluster lacks the later ones until they are declared again."""
-
-    async def get(path: str, seconds: float = patience) -> Any:
-        return (await transport.call(Request("GET", path), seconds)).json()
-
-    question = Request("GET", "/v1/measured-fields")
-    for _ in range(len(transport.gateways)):  # They are taken in turn, and those of 0.5.0 lack the path.
-        with suppress(NotFound):
-            fields = (await transport.call(question, patience)).json()
-            sums = [(kind, each["field"]) for each in fields["sums"] for kind in each["types"]]
-            return _with_more(mapping, sums, fields["views"])
-    try:
-        await get("/v1/types")
-    except NotFound:  # Beside a node of 0.4.0, a cluster has no sums or views.
-        return mapping
-    try:
-        orders = (await get("/v1/epochs", min(patience, EPOCHS_S)))["epochs"]
-    except (Denied, NotFound, Unavailable):
-        if question.in_doubt and mapping.knows_fields is None:
-            raise Unavailable("a gateway that may name the summed fields can't answer; see `kestrel status`") from None
-        return replace(mapping, knows_fields=bool(mapping.knows_fields))
-    epochs = [each for each in orders if each["state"] != "cancelled" or each["activated"]]
-    sums = [pair for each in epochs for pair in each.get("sums", {}).items()]
-    viewed = {field for each in epochs for view in each.get("views", {}).values() for field in view}
-    return _with_more(mapping, sums, viewed)
+    fields = (await transport.call(Request("GET", "/v1/measured-fields"), patience)).json()
+    summed = {each["field"]: tuple(each["types"]) for each in fields["sums"] if each["field"] not in mapping.without}
+    viewed = tuple(field for field in fields["views"] if field not in mapping.without)
+    return replace(mapping, summed=summed, viewed=viewed, coverage=fields.get("coverage", []))
 
 
-def _with_more(mapping: Mapping, sums: Iterable[tuple[str, str]], viewed: Iterable[str]) -> Mapping:
-    """Each sum is a type and a field."""
-    named = set(sums)
-    pairs = sorted({*named, *((kind, field) for field, kinds in mapping.summed.items() for kind in kinds)})
-    summed = {field: tuple(kind for kind, own in pairs if own == field) for _, field in pairs}
-    former, viewed = frozenset(pairs) - named, sorted({*viewed, *mapping.viewed})
-    return replace(mapping, summed=summed, formerly_summed=former, viewed=tuple(viewed), knows_fields=True)
+def _members(events: Events) -> Members:
+    return Members(mend_half_pairs(events.json)[0], arrays=False)
+
+
+def check_names(events: Events, mapping: Mapping) -> None:
+    """`Mapping.check_measured` for JSON that is not yet mapped, where each row has its own names."""
+    members = _members(events)
+    for field in mapping.measured:
+        for name in members.names_of(members.named(field, measure_key)) or [""]:
+            mapping.check_measured([name])
+
+
+def mapped_messages(events: Events, mapping: Mapping) -> Events:
+    """For a consumer. It stops only if its own flags would drop a field, and leaves other values to their senders."""
+    if mapping.measured:
+        mapping.check_measured(mapping.measured.intersection(_members(events).names))
+    events, reasons = fitted(mapped(events, mapping), replace(mapping, summed={}, viewed=()), {})
+    return events.without(reasons)
+
+
+def marks_of(events: Events, field: str) -> set[str]:
+    return _marks_in((members := _members(events)).column(members.named(field, str), take=False))
+
+
+def _marks_in(raw: pa.Array) -> set[str]:
+    return amounts.marks_in(raw.filter(pc.starts_with(raw, '"')))
 
 
 def fitted(
-    events: Events,
-    mapping: Mapping,
-    flaws: dict[int, str],
-    columns: Collection[str] = (),
-    commas: DecimalCommas | None = None,
+    events: Events, mapping: Mapping, flaws: dict[int, str], marks: Marks | None = None
 ) -> tuple[Events, dict[int, str]]:
-    """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`."""
+    """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`.
+
+    A stream has no `marks`, and its values prove nothing: which of them arrive together is chance.
+    """
     flawed = np.flatnonzero(np.isin(events.lines, [*flaws])).tolist()
     reasons = {index: flaws[int(events.lines[index])] for index in flawed}
-    if not (mapping.measured and len(events.lines)):
+    if not ((fields := {*mapping.measured, *mapping.amounts, *mapping.keys}) and len(events.lines)):
         return events, reasons
-    members, cells = _cells(events, mapping, columns)
-    if (shows_commas := _show_commas(cells, mapping)) and commas:
-        commas.note()
-    changes = defaultdict[int, dict[str, str | None]](dict)
-    for field, named, raw, is_summed in cells:
-        rows = members.rows[named]
-        is_loose = np.zeros(len(events.lines), np.bool_)
-        is_loose[rows] = ~members.are_named(named, field)
+    members, changes = _members(events), defaultdict[int, dict[str, str | None]](dict)
+    for field in sorted(fields):
+        rows = members.rows[named := members.named(field, str)]
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
-        former, has_commas = mapping.formerly_summed, shows_commas
-        is_checked = _are_summed(events, field, mapping, former) if former else is_summed
-        if commas and not has_commas and (is_undecided := _are_undecided(raw, is_summed)).any():
-            has_commas = commas.are_elsewhere(int(events.lines[is_undecided.argmax()]))
-        needs_look = is_loose | (is_summed & has_commas) | _are_odd(raw, field, is_summed, mapping)
-        for row, value in zip(np.flatnonzero(needs_look).tolist(), raw.filter(needs_look).to_pylist(), strict=True):
-            text = None if value is None else _text(value, mapping)
+        raw, is_amount = members.column(named, take=False), _are_amounts(events, field, mapping)
+        is_key, is_named = field in (*mapping.keys, *mapping.viewed), field in (*mapping.amounts, *mapping.keys)
+        mark = "." if field in events.numeric else mapping.decimal
+        is_either = is_amount & (mark is None) & _match(raw, rf'"\s*{amounts.EITHER}\s*"')
+        proven = _marks_in(raw) | marks(field) if marks and is_either.any() else set()
+        text = "[0-9]" if mark == "," else "[0-9.]"
+        is_odd = is_amount & ~(_match(raw, f'"?{amounts.PLAIN}"?') & _match(raw, f'"{text}+"|[0-9.]+'))
+        is_odd |= is_either & (proven != {"."})
+        if is_key:
+            is_odd |= ~_match(raw, _PLAIN_KEY) | _match(raw, f'"(?:{values.ROUNDED})"')
+        if is_named and mapping.nulls:
+            is_odd |= mask_of(pc.is_in(pc.ascii_trim(raw, '"'), pa.array(mapping.nulls, pa.string())))
+        is_odd &= mask_of(pc.not_equal(raw, "null"))
+        for row, value in zip(np.flatnonzero(is_odd).tolist(), raw.filter(is_odd).to_pylist(), strict=True):
             try:
-                text = amounts.plain(text, has_commas and value[0] == '"') if text and is_summed[row] else text
+                read = _read(value, mapping, is_key, is_amount[row], mark, proven)
+                if is_named and value[0] not in "[{":
+                    changes[row][field] = read
+                elif not _reaches(value, read, is_amount[row]):
+                    flag = f"{'--amount' if is_amount[row] else '--key'} {shlex.quote(field)}"
+                    raise ValueError(f"would miss its {'sum' if is_amount[row] else 'view'} as written; pass {flag}")
             except ValueError as error:
-                if is_checked[row]:
-                    reasons.setdefault(row, f"{field} {shown(text)} {error}")
-            else:
-                if value is not None and value[0] not in "[{":
-                    changes[row][field] = text
-    sound = {row: change for row, change in changes.items() if row not in reasons}
-    return changed(events, sound), reasons
-
-
-def shows_decimal_commas(events: Events, mapping: Mapping, columns: Collection[str]) -> bool:
-    return bool(len(events.lines)) and _show_commas(_cells(events, mapping, columns)[1], mapping)
-
-
-class _Cells(NamedTuple):
-    field: str
-    named: Integers
-    raw: pa.Array
-    is_summed: Mask
-
-
-def _cells(events: Events, mapping: Mapping, columns: Collection[str]) -> tuple[Members, list[_Cells]]:
-    members, cells = Members(mend_half_pairs(events.json)[0], arrays=False), []
-    for field in sorted(mapping.measured):
-        named = _members_for(field, members, mapping, columns)
-        cells.append(_Cells(field, named, members.column(named, take=False), _are_summed(events, field, mapping)))
-    return members, cells
-
-
-def _show_commas(cells: list[_Cells], mapping: Mapping) -> bool:
-    grouped = (each.raw.filter(each.is_summed & _match(each.raw, r",|\..*\.")).unique().to_pylist() for each in cells)
-    return any(amounts.has_decimal_comma(_text(value, mapping) or "") for each in grouped for value in each)
-
-
-def _are_undecided(raw: pa.Array, is_summed: Mask) -> Mask:
-    """Texts like 750.000, unless another amount's point can only be decimal."""
-    is_either = is_summed & _match(raw, rf'^"\s*{amounts.EITHER}\s*"$')
-    if is_either.any() and (is_summed & ~is_either & _match(raw, r'^"?[\s+0-9,]*\.[0-9]+\s*"?$')).any():
-        return np.zeros_like(is_either)
-    return is_either
+                also = "" if is_named or "--decimal" not in str(error) else f", and --amount {shlex.quote(field)}"
+                reasons.setdefault(row, f"{field} {shown(_text(value))} {error}{also}")
+    return changed(events, {row: change for row, change in changes.items() if row not in reasons}), reasons
 
 
 def _match(raw: pa.Array, pattern: str) -> Mask:
-    return mask_of(pc.match_substring_regex(raw, pattern))
+    return mask_of(pc.match_substring_regex(raw, f"^(?:{pattern})$"))
 
 
-def _members_for(field: str, members: Members, mapping: Mapping, columns: Collection[str]) -> Integers:
-    if flagged := mapping.flags_for(field):
-        return np.sort(np.concatenate([members.named(name, str) for name in flagged]))
-    named = members.named(field, measure_key)
-    for other in {*mapping.columns, *mapping.constants, *mapping.passed_over(field, columns)}:
-        named = named[~members.are_named(named, other)]
-    return named
-
-
-def _are_summed(events: Events, field: str, mapping: Mapping, without: Collection[tuple[str, str]] = ()) -> Mask:
-    is_summed = np.zeros(len(events.lines), np.bool_)
-    if field in mapping.summed and not mapping.verbatim:
+def _are_amounts(events: Events, field: str, mapping: Mapping) -> Mask:
+    is_amount = np.full(len(events.lines), field in mapping.amounts)
+    if field in mapping.summed and field not in mapping.amounts:
         columns, valid, _ = events.decoded(mapping.added_types or ())
         types = columns.to_arrow(("type",))["type"].combine_chunks()
-        kinds = [kind for kind in mapping.summed[field] if (kind, field) not in without]
-        is_summed[valid] = mask_of(pc.is_in(types, pa.array(kinds, pa.string())))
-    return is_summed
+        is_amount[valid] = mask_of(pc.is_in(types, pa.array(mapping.summed[field], pa.string())))
+    return is_amount
 
 
-def _are_odd(raw: pa.Array, field: str, is_summed: Mask, mapping: Mapping) -> Mask:
-    """The values that may read otherwise than the same cell of a text table."""
-
-    def unlike(pattern: str) -> Mask:
-        return mask_of(pc.invert(pc.match_substring_regex(raw, f"^(?:{pattern}|null)$")))
-
-    is_odd = mask_of(pc.is_in(pc.ascii_trim(raw, '"'), pa.array(mapping.nulls, pa.string())))
-    if field in mapping.viewed and not mapping.verbatim:
-        is_odd = is_odd | unlike(_PLAIN_KEY)
-    return is_odd | (is_summed & unlike(_PLAIN_AMOUNT)) if is_summed.any() else is_odd
+def _text(value: str) -> str:
+    return str(msgspec.json.decode(without_half_pairs(value))) if value[0] == '"' else value
 
 
-def _text(value: str, mapping: Mapping) -> str | None:
-    """A JSON value as a text table would hold it."""
-    if value == "null":
+def _read(
+    value: str, mapping: Mapping, is_key: bool, is_amount: bool, mark: str | None, proven: Collection[str]
+) -> str | None:
+    """A JSON value of any format's row, as a sum or view takes it. Raises like `amounts.plain`."""
+    text, is_number = _text(value), bool(_SHORT_NUMBER.fullmatch(value))
+    text = text if mapping.verbatim and not is_amount else text.strip()
+    if text in ("", *mapping.nulls):
         return None
-    if value.startswith('"'):
-        value = msgspec.json.decode(without_half_pairs(value))
-    elif _SHORT_NUMBER.fullmatch(value) and not mapping.verbatim:
-        value = values.without_idle_zeros(Decimal(value))
-    text = value if mapping.verbatim else value.strip()
-    return None if text in ("", *mapping.nulls) else text
+    is_rounded = re.fullmatch(values.ROUNDED, text) and (not is_number or Decimal(text) >= 2**53)
+    if is_key and is_rounded and not (is_amount or mapping.verbatim):
+        raise ValueError(values.REWRITTEN)
+    if is_number:
+        text, mark = values.without_idle_zeros(Decimal(text)), "."
+    return amounts.plain(text, mark, proven) if is_amount else text
+
+
+def _reaches(value: str, read: str | None, is_amount: bool) -> bool:
+    """Whether a value does for its sum or view as it is written. A view takes any text, and no list or object."""
+    if is_amount:
+        return (read or "") == _text(value) or (value[0] != '"' and read is not None)
+    return value[0] in '"[{'

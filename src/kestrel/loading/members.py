@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.text import Text
 from kestrel.loading import jsontext
-from kestrel.loading.mapping import NAMES, Mapping
+from kestrel.loading.mapping import FIELDS, NAMES, Mapping
 from kestrel.loading.rows import Events, Integers, Mask, Rows, column_key, layout_of, mask_of
 
 _UNREADABLE = (msgspec.DecodeError, ArithmeticError, RecursionError)
@@ -36,12 +36,15 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
         for row in (row for row in mended if "\ufffd" in (columns[key][row].as_py() or "")):
             reader.reasons.setdefault(row, f"{key} has half of a surrogate pair; send whole characters")
     rest = members.rest(mapping)
+    own = (key for name, keys in mapping.sources.items() if name not in FIELDS for key in keys)
+    numeric = [key for key in own if not pc.match_substring_regex(found[key], '^".*[.,]').true_count]
     if not reader.reasons:
-        return Rows(events.lines, columns, rest=rest, ids=events.ids)
+        return Rows(events.lines, columns, rest=rest, ids=events.ids, numeric=numeric)
     kept = np.delete(np.arange(len(lines)), list(reader.reasons))
     columns = {key: column.take(kept) for key, column in columns.items()}
     rejects = Events(events.lines, events.json).without(reader.reasons).rejects
-    return Rows(events.lines[kept], columns, rejects, rest.take(kept), events.ids and events.ids.take(kept))
+    ids = events.ids and events.ids.take(kept)
+    return Rows(events.lines[kept], columns, rejects, rest.take(kept), ids, numeric=numeric)
 
 
 def _has_backslash(text: pa.Array) -> bool:
@@ -99,6 +102,9 @@ class Members:
         is_named: Mask = np.array([each == name for each in self.names], np.bool_)[self._codes[members]]
         return is_named
 
+    def names_of(self, members: Integers) -> list[str]:
+        return [self.names[code] for code in np.unique(self._codes[members]).tolist()]
+
     def column(self, members: Integers, take: bool) -> pa.Array:
         """Their values as JSON, with null for each other object. `rest` leaves out those that were taken."""
         places = np.full(self._size, -1, np.int32)
@@ -108,9 +114,8 @@ class Members:
 
     def rest(self, mapping: Mapping) -> pa.Array:
         """`Rows.rest`."""
-        also_kept = mapping.also_kept(self._keys)
-        is_left = np.array([key in also_kept for key in self._keys], np.bool_)[self._codes]
-        left = np.flatnonzero(is_left if mapping.drop_unmapped else is_left | ~self._is_taken).astype(np.int32)
+        is_kept = np.array([mapping.keeps(key) for key in self._keys], np.bool_)[self._codes]
+        left = np.flatnonzero(is_kept if mapping.drop_unmapped else is_kept | ~self._is_taken).astype(np.int32)
         names, codes = [mapping.kept_name(name, ()) for name in self.names], self._codes[left]
         keys = set(self._keys)
         clashing = [code for code, name in enumerate(names) if name != self.names[code] and column_key(name) in keys]

@@ -13,8 +13,9 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.loading.jsonfile import taken_apart
-from kestrel.loading.jsonrows import garbled, has_key, mapped, record_of
+from kestrel.loading.jsonrows import garbled, has_key, record_of
 from kestrel.loading.mapping import NAMES, Mapping, advice_on
+from kestrel.loading.measures import mapped_messages
 from kestrel.loading.rows import Events, lines_of
 
 SEARCHED_MESSAGES = 10_000
@@ -39,7 +40,7 @@ def to_events(values: Sequence[bytes], mapping: Mapping, names: Sequence[str] = 
     if mapping.make_ids:
         places = pa.array(np.arange(len(events.lines)) - events.lines.searchsorted(events.lines)).cast(pa.string())
         events.ids = pc.binary_join_element_wise(pa.array(names, pa.string()).take(events.lines), places, "-")
-    events = mapped(events, mapping) if len(lines) else events
+    events = mapped_messages(events, mapping) if len(lines) else events
     return events if readable == data else events.without(garbled(events, NAMES, "send it as UTF-8"))
 
 

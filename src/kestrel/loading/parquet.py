@@ -11,9 +11,9 @@ import pyarrow.parquet as pq
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import values
-from kestrel.loading.mapping import Mapping
+from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.paths import Ambiguous, in_column
-from kestrel.loading.rows import Rows, closest, column_key, mask_of
+from kestrel.loading.rows import Rows, column_key, mask_of
 
 ROWS_IN_BATCH = 16_384
 
@@ -33,11 +33,12 @@ class Parquet:
         names = self._file.schema_arrow.names
         keys = {column_key(name): name for name in names}
         paths = {key: keys[root] for key in mapping.read_keys - keys.keys() if (root := _root(key)) in keys}
-        mapping.check_columns([*names, *paths], "in the file", keeps_spelling=True)
+        mapping.check_columns([*names, *paths], "in the file")
+        mapping.check_measured(names)
         for path, root in paths.items():
             self._check_path(path, root)
         if mapping.drop_unmapped and not mapping.make_ids:
-            wanted = mapping.read_keys | mapping.also_kept(keys)
+            wanted = mapping.read_keys | mapping.renamed.keys()
             names = [name for name in names if column_key(name) in wanted or name in paths.values()]
         for batch in self._batches(names):
             lines = np.arange(batch.num_rows, dtype=np.int64) + self._rows_read + 1
@@ -74,26 +75,27 @@ class Parquet:
 
 
 def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict[int, str]:
-    """Text in another encoding would reach its view as Base64, and a rounded number as another key."""
+    """Text in another encoding would reach its view as Base64, a rounded number as another key, infinity as none."""
 
     def behind(fields: Iterable[str]) -> set[str]:
-        names = set[str]()
-        for field in () if mapping.verbatim else fields:
-            flagged = mapping.flags_for(field)
-            keys = {key for name in flagged for key in mapping.sources.get(name, ())}
-            names.update([name for name in columns if column_key(name) in keys] if flagged else closest(field, columns))
-        return names
+        own = {name: (key,) for key, name in mapping.renamed.items()} | mapping.sources
+        keys = {key for field in fields if field not in FIELDS for key in own.get(field, (column_key(field),))}
+        return {name for name in columns if column_key(name) in keys}
 
-    measured, viewed, reasons = behind(mapping.measured), behind(mapping.viewed), dict[int, str]()
+    summed, reasons = behind([*mapping.summed, *mapping.amounts]), dict[int, str]()
+    viewed = set() if mapping.verbatim else behind([*mapping.viewed, *mapping.keys])
     for name, column in columns.items():
-        if name in measured and pa.types.is_binary(column.type):
-            reason = f"{name} is not UTF-8 text, and a sum or view reads it; mend it, or pass --verbatim for Base64"
+        if name in viewed and pa.types.is_binary(column.type):
+            reason = f"{name} is not UTF-8 text, and a view reads it; mend it, or pass --verbatim for Base64"
             is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
             reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)
         elif name in viewed and pa.types.is_floating(column.type):
             sizes = abs(column.cast(pa.float64()).to_numpy(zero_copy_only=False))
             rounded = np.flatnonzero(sizes >= values.exact_limit(column.type)).tolist()
             reasons |= dict.fromkeys(rounded, f"{name} {values.INEXACT}")
+        elif name in summed and pa.types.is_floating(column.type):
+            infinite = np.flatnonzero(mask_of(pc.is_inf(column))).tolist()
+            reasons |= dict.fromkeys(infinite, f"{name} is infinite, which no sum takes; mend it")
     return reasons
 
 

@@ -39,12 +39,22 @@ class RowIds:
             header = [column_key(name) for name in batch.columns if name not in batch.paths]
             self.headers += [header] * (self.headers[-1:] != [header])
         contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
-        self.first_row = self.first_row or sha256(contents[0].as_py()).digest()
+        self.first_row = self.first_row or first_row(batch)
         self.seed = self.seed or self.first_row
         keys = hash_keys(Text.from_arrow(pa.repeat(self.seed.hex(), count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
         parts = pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string())
         return pc.binary_join_element_wise(*parts, *filter(None, [self.salt]), "-")
+
+
+def first_row(batch: Rows | Events) -> bytes:
+    """Its digest, if the batch has a row."""
+    if not len(batch.lines):
+        return b""
+    if isinstance(batch, Events):
+        return sha256(_bytes(batch.json[:1])[0].as_py()).digest()
+    first = Rows(batch.lines[:1], {name: column[:1] for name, column in batch.columns.items()}, paths=batch.paths)
+    return sha256(_contents(first)[0].as_py()).digest()
 
 
 def numbers_in(ids: pa.Array) -> Integers:

@@ -4,6 +4,7 @@ import unicodedata
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import count
 
 import numpy as np
 import pyarrow as pa
@@ -40,6 +41,20 @@ class Rows:
     """By line, a reason to reject the row that may not have held earlier. A source that has taken the row keeps it."""
     header: Sequence[str] = ()
     """A text table's names, as it spells them."""
+    numeric: Collection[str] = ()
+    """The columns whose text was made from JSON's numbers, so that its point is decimal."""
+
+    @property
+    def names(self) -> dict[str, str]:
+        """Each column's name in an event. One without a name, or with an earlier one's, goes by its number."""
+        names = dict(zip(self.columns, self.columns, strict=True))
+        written, used = [name.replace("\ufeff", "") for name in self.header], {""}
+        for key, name in zip(distinct_keys(self.header), written, strict=True):
+            if name in used:
+                name = next(each for more in count() if (each := key + "_" * more) not in written)
+            names[key] = name
+            used.add(name)
+        return names
 
     @classmethod
     def of_cells(
@@ -57,6 +72,8 @@ class Events:
     rejects: list[Reject] = field(default_factory=list)
     ids: pa.Array | None = None
     """As in `Rows`, until the events are mapped."""
+    numeric: Collection[str] = ()
+    """The mapped fields that came from numbers, not from text."""
     _decoded: Decoded | None = field(default=None, init=False)
     """Without added types."""
 
@@ -73,7 +90,7 @@ class Events:
         keep[list(reasons)] = False
         rejects = [Reject(int(self.lines[at]), why, self.json[at].as_py().rstrip("\n")) for at, why in reasons.items()]
         rejects = sorted(self.rejects + rejects, key=lambda reject: reject.line)
-        return Events(self.lines[keep], self.json.filter(keep), rejects)
+        return Events(self.lines[keep], self.json.filter(keep), rejects, numeric=self.numeric)
 
     def since(self, line: int) -> "Events":
         keep = self.lines >= line
@@ -142,14 +159,6 @@ def column_key(name: str) -> str:
 def measure_key(name: str) -> str:
     """The same for a field of a sum or view, which may be in camel case: `Win Price` is `winPrice`."""
     return column_key(name).replace("_", "")
-
-
-def closest(field: str, names: Collection[str]) -> list[str]:
-    """Those of the names that spell a field of a sum or view most exactly."""
-    for simplified in str, column_key, measure_key:
-        if found := [name for name in names if simplified(name) == simplified(field)]:
-            return found
-    return []
 
 
 def distinct_keys(names: Sequence[str]) -> list[str]:

@@ -27,18 +27,17 @@ from numpy.typing import NDArray
 
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
-from kestrel.loading import cleaning, unfitted, w3c
+from kestrel.loading import cleaning, w3c
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.commas import DecimalCommas
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
-from kestrel.loading.measures import fitted, shows_decimal_commas
+from kestrel.loading.measures import Marks, check_names, fitted, marks_of
 from kestrel.loading.parquet import Parquet
-from kestrel.loading.rowids import RowIds, unhashed
-from kestrel.loading.rows import Events, Rows, shown
+from kestrel.loading.rowids import RowIds, first_row, unhashed
+from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
 from kestrel.loading.writers import is_being_written
@@ -83,9 +82,14 @@ class Part:
     convert_for_digest: Callable[[], Events] | None = None
     """Under `Mapping.for_digest`, if that may give other events."""
     is_first: bool = False
-    columns: tuple[str, ...] = ()
-    """Their names, if the file is a table."""
-    commas: DecimalCommas | None = None
+    marks: Marks | None = None
+    first_row: bytes = b""
+    """Of the file, if this is its first part: a digest that no flag changes."""
+
+    def events(self, mapping: Mapping) -> Events:
+        """As they are sent."""
+        events, reasons = fitted(self.convert(), mapping, self.flaws, self.marks)
+        return events.without(reasons)
 
 
 class Source:
@@ -102,7 +106,6 @@ class Source:
         self.row_ids = RowIds(mapping.id_salt)
         self._parquet: Parquet | None = None
         self._text: Text | None = None
-        self._unchecked: list[str] = []
         self.is_empty = True
         self.bytes_read = 0
         self.size: int | None = None
@@ -111,13 +114,18 @@ class Source:
             if stat.S_ISDIR(status.st_mode):
                 raise Invalid(f"{name} is a folder; name its files, as in {os.path.join(name, '*')}")
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
-        self._commas = DecimalCommas(None if self.size is None else self._has_decimal_commas)
+        self._marks: dict[str, set[str]] = {}
+        self._searching = threading.Lock()
 
-    def _has_decimal_commas(self) -> bool:
-        again = Source(self.name, self._layout, self.mapping)
-        again.was_taken = self.was_taken
-        with closing(again.parts()) as parts:
-            return any(shows_decimal_commas(part.convert(), again.mapping, part.columns) for part in parts)
+    def _first_marks(self, field: str) -> set[str]:
+        """Reads the file again, up to the first part in which that field proves a decimal mark."""
+        with self._searching:
+            if field not in self._marks:
+                again = Source(self.name, replace(self._layout, checks_first=False), self.mapping)
+                again.was_taken = self.was_taken
+                with closing(again.parts()) as parts:
+                    self._marks[field] = next(filter(None, (marks_of(each.convert(), field) for each in parts)), set())
+            return self._marks[field]
 
     @property
     def warnings(self) -> list[str]:
@@ -125,8 +133,6 @@ class Source:
         found = []
         if self._bad_line:
             found.append(f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD")
-        if self._unchecked:
-            found.append(f"{unfitted.CAUSE}, so these columns were not fitted to any: {', '.join(self._unchecked)}")
         return found
 
     @property
@@ -149,9 +155,8 @@ class Source:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
                     if row_ids and self._text and self._bad_line:  # The right encoding would give other ids.
                         raise Invalid(misencoded(self._bad_line, self._layout.encoding))
-                    if self.mapping.knows_fields is False:
-                        names = map(shown, unfitted.unchecked_columns(batch, self.mapping))
-                        self._unchecked = sorted({*self._unchecked, *names})[:30]
+                    if isinstance(batch, Rows) and self._text and batch.columns:
+                        self.mapping.check_measured(batch.names.values())
                     if row_ids:
                         batch.ids = row_ids.next(batch)
                     doubt = self._doubt(batch, column)
@@ -172,10 +177,12 @@ class Source:
         convert = partial(self._convert, batch, doubt)
         others = unhashed(batch) if self.mapping.make_ids and isinstance(batch, Rows) else None
         flaws = batch.flaws if isinstance(batch, Rows) else {}
-        is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.columns)
+        is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.names)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
-        columns = tuple(batch.columns) if isinstance(batch, Rows) else ()
-        return Part(last_line, convert, others, flaws, for_digest, is_first, columns, self._commas)
+        marks = None if self.size is None else self._first_marks
+        return Part(
+            last_line, convert, others, flaws, for_digest, is_first, marks, first_row(batch) if is_first else b""
+        )
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
@@ -185,6 +192,8 @@ class Source:
 
     def _convert(self, batch: Rows | Events, doubt: str, for_digest: bool = False) -> Events:
         mapping = replace(self.mapping, for_digest=for_digest)
+        if isinstance(batch, Events) and mapping.measured and len(batch.lines) and not for_digest:
+            check_names(batch, mapping)
         events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
         if isinstance(batch, Rows) and self._text and self._text.unended_line:
             unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
@@ -218,8 +227,8 @@ class Source:
         is_pipe = stream is file and self.size is None
         text = self._text = Text(stream, layout.encoding, layout.replace_bad_bytes, is_pipe)
         kind = layout.format or self._format_of(text)
-        if kind not in ("ndjson", "json") and not self.mapping.verbatim:  # The API takes no tables as they are.
-            self.mapping = replace(self.mapping, spelling=Spelling.CLEAN)
+        if kind not in ("ndjson", "json") and self.mapping.spelling is Spelling.UNDECLARED:
+            self.mapping = replace(self.mapping, spelling=Spelling.TABLE)
         match kind:
             case "ndjson":
                 batches = read_ndjson(text)
@@ -262,8 +271,6 @@ def parts_from(source: Source, from_line: int) -> Generator[Part]:
         for part in parts:
             if part.last_line >= from_line:
                 yield part
-            elif source.size is None and source.mapping.summed:  # A pipe can't be searched for decimal commas later.
-                fitted(part.convert(), source.mapping, part.flaws, part.columns, part.commas)
 
 
 def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:

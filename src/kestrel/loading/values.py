@@ -22,7 +22,8 @@ from kestrel.loading.rows import Faults, layout_of, mask_of, shown
 
 INEXACT = "is stored as a floating-point number, which has lost its last digits; export it as text"
 _CONTROL = re.compile(r"[\x00-\x08\x0e-\x1f]")
-_ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
+REWRITTEN = "looks like a number that a spreadsheet rewrote; export the column as text, or pass --verbatim"
+ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
 
 
 def plain(column: pa.Array) -> pa.Array:
@@ -33,6 +34,10 @@ def plain(column: pa.Array) -> pa.Array:
     if pa.types.is_large_binary(column.type) or pa.types.is_binary_view(column.type):
         return column.cast(pa.binary())
     return column
+
+
+def is_number(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
 
 
 def exact_limit(kind: pa.DataType) -> float:
@@ -106,9 +111,10 @@ def refuse_rewritten_numbers(name: str, text: pa.Array, faults: Faults, whole_to
     """1.00002E+19 would merge different ids, and 7.0 would be another campaign than 7."""
     _, data = layout_of(text)
     if ((data == ord(".")) | (data == ord(",")) | (data == ord("+"))).any():
-        advice = "looks like a number that a spreadsheet rewrote; export the column as text, or pass --verbatim"
-        pattern = rf"^({_ROUNDED}|\d+\.0)$" if whole_too else f"^({_ROUNDED})$"
-        faults.add(mask_of(pc.match_substring_regex(text, pattern)), lambda row: f"{name} {shown(text[row])} {advice}")
+        pattern = rf"^({ROUNDED}|\d+\.0)$" if whole_too else f"^({ROUNDED})$"
+        faults.add(
+            mask_of(pc.match_substring_regex(text, pattern)), lambda row: f"{name} {shown(text[row])} {REWRITTEN}"
+        )
 
 
 def each(column: pa.Array, convert: Callable[[Any], str | None]) -> pa.Array:
