@@ -64,11 +64,11 @@ def load(cluster: Cluster, *arguments: str) -> dict:
     return json.loads(done.stdout)
 
 
-def check_ipinyou(cluster: Cluster, files: list[str], shift_days: int, kind: str) -> None:
+def check_ipinyou(cluster: Cluster, files: list[str], shift_days: int, kind: str, *flags: str) -> None:
     expected = {row[:2]: row[2:] for row in duckdb.execute(QUERY, [files]).fetchall()}
     start = IPINYOU_DAY + shift_days * DAY_MS
     for attempt in "first", "second":
-        summary = load(cluster, *files, *IPINYOU, "--shift", f"{shift_days}d")
+        summary = load(cluster, *files, *IPINYOU, "--shift", f"{shift_days}d", *flags)
         with Client(Access.from_dir(cluster.dir)) as client:
             windows = client.counts("2821", start, start + DAY_MS)["windows"]
         served = {}
@@ -150,7 +150,7 @@ def main() -> None:
             cluster.cli(*MEASURES, "--from", "3d").check_returncode()
             check_prices(cluster, files, to_yesterday, "exact")
             check_bill(cluster, files, to_yesterday)
-            check_ipinyou(cluster, files, 0, "exact")
+            check_ipinyou(cluster, files, 0, "exact", "--count-again")  # The same files, now at their own times.
             check_avazu(cluster, data / "avazu" / "avazu_sample.txt")
 
 

@@ -19,7 +19,7 @@ def test_saved_less_duplicates_is_what_counts_under_the_clusters_own_window(star
         return summary["saved"], summary["duplicates"], answer["windows"][0]["campaigns"]["c1"]["impressions"]
 
     assert load() == (3, 1, 2)
-    assert load("--make-ids", "--source=s") == load("--make-ids", "--source=s") == (3, 0, 5)
+    assert [load("--make-ids", "--source=s") for _ in range(2)] == [(3, 0, 5), (3, 3, 5)]
 
 
 def test_every_endpoint_refuses_an_unknown_query_parameter(shared_cluster):

@@ -80,7 +80,8 @@ def test_no_endpoint_tells_one_advertiser_of_another(shared_cluster, token_kind)
     for template, operations in cluster.get("/openapi.json").json()["paths"].items():
         path = re.sub("{(.*?)}", lambda name: values.get(name[1], "x"), template)
         for method in operations.keys() - ({"post"} if (path, token_kind) == ("/v1/events", "ingest") else set()):
-            is_allowed = method == "get" or (token_kind == "ingest" and path.startswith(("/v1/sources", "/v1/marks")))
+            is_for_senders = path.startswith(("/v1/sources", "/v1/marks", "/v1/imports"))
+            is_allowed = method == "get" or (token_kind == "ingest" and is_for_senders)
             body = None if method == "get" else json.dumps(order).encode()
             queries = [f"advertiser={victim}&{span}"] + ([] if path.endswith("stream") else [span])
             for query in queries:

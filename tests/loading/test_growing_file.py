@@ -77,6 +77,7 @@ def test_a_last_cell_is_judged_by_those_above(read, field, above, last, is_cut):
     row = {"id": "e", "time": "1799064000000", "type": "click", "advertiser": "a", "campaign": "c"}
     row.pop(field, None)
     lines = [",".join([*row, field]), *(",".join([*row.values(), cell]) for cell in [*above, last])]
+    lines[1:] = [line if field == "id" else f"{number}{line}" for number, line in enumerate(lines[1:])]
     result = read("\n".join(lines))
     assert (result.status, len(result.events)) == (is_cut, len(above) + (not is_cut))
     assert all("cut off" in reason for reason in result.rejects.values())

@@ -94,7 +94,8 @@ def test_a_constant_id_is_refused_and_never_advised(read):
 def test_duplicates_are_counted_as_the_cluster_counts_them(read, write):
     distinct = [event("N", type="impression"), event("N", advertiser="b"), event("N", time=NOON + 6 * 60_000)]
     result = read(write(event("N"), *distinct, event("N", campaign="other"), event("N", time=NOON - 5 * 60_000)))
-    assert result.status == 0 and "2 duplicates will not count" in result.message and "id 'N'" in result.message
+    assert "2 duplicates will not count" in result.message and "id 'N'" in result.message
+    assert result.status == 1 and "1 of them differ" in result.message
 
 
 def test_one_id_over_many_days(read):

@@ -128,6 +128,8 @@ class World:
 
         async def call(request, *_):
             nonlocal rows, is_read
+            if request.path == "/v1/sources/barred":
+                return Reply("gateway", 200, msgspec.json.encode(Barred(0, [])), 0)
             if depth < 2 and draw.random() < (0.3 if request.path == "/v1/sources" and request.body else 0.02):
                 await self.run(draw.choice([rows, self.changed(rows), self.changed(base)]), depth + 1)
             if draw.random() < 0.03:
@@ -150,7 +152,7 @@ class World:
                 loader.Loader(client, rejects, Duplicates(), 1, 1),
             )
             try:
-                await run.claim({"log": source}, 1, Spool(file), imported_before=False)
+                await run.claim({"log": source}, 1, Spool(file))
                 await run.load([source], 1, wait=False)
             except Killed:
                 self.outcomes["killed"] += 1
@@ -206,7 +208,7 @@ class Fickle(World):
         with closing(Rejects(self.folder / "rejects")) as rejects, TemporaryFile() as file:
             source = Source(str(path), Layout(), Mapping(make_ids=True))
             run = loader.Loader(SimpleNamespace(transport=transport), rejects, Duplicates(), 1, 1)
-            await run.claim({"log": source}, 1, Spool(file), imported_before=False)
+            await run.claim({"log": source}, 1, Spool(file))
             await run.load([source], 1, wait=False)
 
 

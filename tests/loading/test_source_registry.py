@@ -62,9 +62,11 @@ def test_a_new_source_is_refused_exactly_if_a_plain_comparison_finds_a_rival():
 
 def test_events_from_before_an_upgrade_need_a_declaration():
     old = source(b"a", [(1, 99, 200)])
-    with pytest.raises(Conflict, match=r"--id-salt.*--imported-before"):
+    with pytest.raises(Conflict, match=r"--id-salt.*never imported"):
         record({}, upgraded=100, log=old)
-    record(stored := {}, upgraded=100, imported_before=True, log=old)
+    with pytest.raises(Conflict, match="before the cluster"):
+        record({}, upgraded=100, imported_before=True, log=old)
+    record(stored := {}, log=old)
     record(stored, upgraded=100, log=replace(old, fingerprint=replace(old.fingerprint, version=2, rows=6)))
     record(stored, upgraded=100, salted=source(b"a", [(1, 99, 200)], b"salt"))
     record(stored, upgraded=100, later=source(b"b", [(2, 100, 200)]))
@@ -100,7 +102,7 @@ def test_a_full_registry_first_widens_spans_and_forgets_only_what_has_expired(mo
 @pytest.mark.parametrize("first_row", [b"a", b"b"])
 def test_no_error_advises_a_new_salt_for_rows_that_an_earlier_release_may_have_imported(first_row):
     record(stored := {}, upgraded=100, east=source(b"a", [(1, 10, 20)], b"salt"))
-    with pytest.raises(Conflict, match="--imported-before"):
+    with pytest.raises(Conflict, match="before the cluster"):
         record(stored, upgraded=100, west=source(first_row, [(1, 15, 25)]))
     with pytest.raises(Conflict, match="only the rows that were never imported"):
         record(stored, upgraded=100, west=source(first_row, [(1, 15, 25)], b"salt"))

@@ -227,13 +227,3 @@ def test_fingerprints_never_change(tmp_path):
     assert found.fingerprint.flags.pop("header") == sha256(header).digest()[:8]
     stored = registry.encode(found)
     assert (len(stored), sha256(stored).hexdigest()[:16]) == (405, "7bf9b9ce824c4962")
-
-
-def test_a_file_that_was_imported_before_must_say_how_it_was_spelled(load):
-    rows = [
-        f'{{"type":"click","advertiser":"{load.name}","campaign":"{name}","time":{load.minute}}}\n'
-        for name in ("c", "c ")
-    ]
-    assert "--clean" in load.run(load.write(rows, "log.ndjson", ""), "--imported-before") and load.clicks == 0
-    assert "1 row rejected" in load.run("log.ndjson")
-    assert not load.run("log.ndjson", "--clean") and load.clicks == 2

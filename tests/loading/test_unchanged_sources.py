@@ -3,15 +3,12 @@
 import json
 import subprocess
 import time
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from kestrel.errors import Conflict
-from kestrel.sources.endpoint import Keeper
-from kestrel.sources.wire import Claim
+from kestrel import levels
 from tests.loading.test_sources import HEADER, load  # noqa: F401
 from tests.upgrade.conftest import install
 
@@ -44,9 +41,10 @@ def test_an_appended_time_of_another_form_changes_no_taken_row(load):
 
 
 @pytest.mark.parametrize("name", ["log.csv", "log.ndjson", "log.parquet"])
-def test_this_release_and_0_5_0_take_turns_at_a_source_that_they_read_differently(load, name):
+def test_this_release_and_the_previous_take_turns_at_a_source_that_they_read_differently(load, name):
     def write(count, names=("price", "floor")):
         row = {"type": "banner", "source_type": "app", "advertiser": load.name, "campaign": "c", "cost": 19999.99}
+        row |= {"Win Price": "2.50"}
         rows = [{**row, "time": load.minute + n, **dict(zip(names, "12", strict=True))} for n in range(count)]
         if name == "log.csv":
             load.write([",".join(map(str, each)) + "\n" for each in (rows[0], *map(dict.values, rows))], name, "")
@@ -57,10 +55,10 @@ def test_this_release_and_0_5_0_take_turns_at_a_source_that_they_read_differentl
             pq.write_table(table.set_column(4, "cost", table["cost"].cast(pa.float32())), name)
         return name, "--set", "type=click", "--map", "spent=cost"
 
-    old = [install(5).python, "-m", "kestrel", "import", "--make-ids", "--source", load.name]
+    old = [install(levels.PREVIOUS), "-m", "kestrel", "import", "--make-ids", "--source", load.name]
     subprocess.run([*old, *write(2)], check=True)
     assert "Nothing was sent" in load.run(*write(3, ("floor", "price")))
-    assert not (load.run(*write(2)) or load.run(*write(3), "--null", "NA"))
+    assert not (load.run(*write(2)) or load.run(*write(3), "--null", "NA", "--amount", "bid=Win Price"))
     subprocess.run([*old, *write(4)], check=True)
     assert not load.run(*write(5)) and load.clicks == 5
 
@@ -70,9 +68,3 @@ def test_dropped_columns_may_not_swap_their_names_if_a_sum_reads_one(load):
     rows = [row.replace(",n", ",4,") for row in load.rows[:2]]
     assert not load.run(load.write(rows[:1], header=HEADER.replace("note", "price,floor")), *flags)
     assert "other names" in load.run(load.write(rows, header=HEADER.replace("note", "floor,price")), *flags)
-
-
-async def test_a_leader_of_0_5_0_is_sent_no_claim_that_it_can_not_read():
-    keeper = Keeper(SimpleNamespace(view=SimpleNamespace(level=5)))
-    with pytest.raises(Conflict, match="--apart-from needs level 6"):
-        await keeper.post(SimpleNamespace(json=lambda _: Claim({}, apart_from=["other"])))

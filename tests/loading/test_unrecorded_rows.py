@@ -2,51 +2,26 @@
 
 import asyncio
 import json
-import subprocess
-import sys
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.cli.main import main
 from kestrel.client import Access
 from kestrel.client.gateways import Gateways
-from kestrel.loading import screening
+from kestrel.loading import claiming
+from kestrel.loading.fingerprints import Comparison
 from kestrel.loading.loader import Loader
 from kestrel.names import partition_of
+from kestrel.sources import registry, stored
+from kestrel.sources.wire import BEGUN_WITH_COPIES
 from tests.cluster import event, wait_until
-from tests.loading.test_previous_loaders import earlier  # noqa: F401
+from tests.loading.test_source_registry import source
 from tests.loading.test_sources import Importer, load  # noqa: F401
-from tests.serving.reading import ok
 from tests.storage.test_lost_files import DAY_MS, FLAGS, delete_everywhere, names, save
-from tests.upgrade.test_finishing import old_cluster, switch  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def test_rows_that_0_4_0_left_out_are_not_counted_again(old_cluster, earlier, tmp_path, monkeypatch, capsys):
-    def old(rows, *flags):
-        command = [earlier.python, "-m", "kestrel", "import", load.write(rows), "--make-ids", *flags]
-        subprocess.run(command, check=True)
-
-    load = Importer(cluster := old_cluster, tmp_path, monkeypatch, capsys)
-    rows = [f"click,{load.name},c,{load.minute - 540_000 + 7013 * number},n{number}\n" for number in range(40)]
-    monkeypatch.setenv("KESTREL_TOKEN", cluster.token("admin"))
-    old(rows[:20])
-    for at in 12, 19:
-        rows[at] = rows[at].replace(",c,", ",edited,")
-    old(second := rows[10:15] + rows[20:30] + rows[15:20], "--lookalikes", "skip")
-    assert load.clicks == 30
-    for node in range(3):
-        switch(cluster, node, sys.executable)
-    wait_until(lambda: ok(cluster.post("/v1/upgrade/finish")))
-
-    wait_until(lambda: all(ok(cluster.get("/v1/sources", {"name": "s"}, node=n)).get("unrecorded") for n in range(3)))
-    load.use(cluster)
-    monkeypatch.setattr(screening, "KEYS_IN_LOOKUP", 7)
-    monkeypatch.setattr(screening, "PLACES_IN_LOOKUP", 2)
-    second += [rows[20], *rows[30:35]]  # A row that is like one of the file's own is a new event.
-    assert "10 rows rejected" in load(second, "--imported-before") and load.clicks == 36
-    assert "10 rows rejected" in load(second + rows[35:]) and load.clicks == 41
 
 
 def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cluster, tmp_path, monkeypatch, capsys):
@@ -73,14 +48,16 @@ def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cl
     cluster.restart(*lost)
     wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
     cluster.wait_healthy()
-    for edited in [*rows[:-1], rows[-1].replace(",c,", ",edited,")], [row.replace(",c,", ",edited,") for row in rows]:
-        assert "whether the row was edited" in load(edited) and clicks() == [0, 5]
+    moved = [*rows[:-1], rows[-1].replace(advertisers[1], advertisers[0])]
+    later = [row.replace(str(load.minute)[:-1], str(load.minute + 60_000)[:-1]) for row in rows]
+    for edited in [*rows[:-1], rows[-1].replace(",c,", ",edited,")], moved, later:
+        assert "has been edited or moved" in load(edited) and clicks() == [0, 5]
+    assert "same first row" in load(rows, source="2")
     for _ in range(2):
-        assert "5 rows rejected" in load(rows) and clicks() == [5, 5]
+        assert not load(rows) and clicks() == [5, 5]
     assert not load(rows[1:2], "--id-salt", "other", source="2") and clicks() == [5, 6]
     grown = [*rows, rows[-1].replace(",c,", ",new,")]
-    assert "--imported-before" in load(grown) and clicks() == [5, 6]
-    assert "5 rows rejected" in load(grown, "--imported-before") and clicks() == [5, 7]
+    assert not load(grown) and clicks() == [5, 7]
 
     for backup in "first", "second":
         assert main(["backup", backup, "--dir", str(cluster.dir)]) == 0
@@ -88,7 +65,45 @@ def test_a_source_that_is_lost_with_partition_0_adds_only_its_lost_rows(start_cl
         cluster = start_cluster("--partitions", "2")
         assert main(["restore", backup, "--keep-tokens", "--dir", str(cluster.dir)]) == 0
         load.use(cluster)
-        assert "5 rows rejected" in load(grown) and clicks() == [5, 7]
+        assert not load(grown) and clicks() == [5, 7]
+
+
+@pytest.mark.parametrize("cause", ["unrecorded", "forgotten"])
+def test_a_row_that_an_old_source_rejected_at_a_time_without_records_stays_rejected(load, monkeypatch, cause):
+    async def ask(claimant, names, real=claiming.Claimant._ask):
+        answers = await real(claimant, names)
+        return {name: replace(each, **{cause: each.newest}) for name, each in answers.items()}
+
+    rows = [*load.rows[:2], load.rows[2].replace("click", "clik")]
+    with monkeypatch.context() as patch:
+        patch.setattr(claiming, "Comparison", lambda known, mapping, has_copies: Comparison(known, mapping))
+        assert "1 row rejected" in load(rows)
+    monkeypatch.setattr(claiming.Claimant, "_ask", ask)
+    assert "may count under another id" in load(load.rows[:5]) and load.clicks == 4
+
+
+def test_a_new_source_from_before_a_loss_without_copies_is_sent_only_on_the_users_word(load, monkeypatch):
+    async def ask(claimant, names, real=claiming.Claimant._ask):
+        return {name: replace(each, forgotten=each.newest) for name, each in (await real(claimant, names)).items()}
+
+    monkeypatch.setattr(claiming.Claimant, "_ask", ask)
+    assert "loss of partition 0" in load(load.rows[:3], "--id-salt", "s") and load.clicks == 0
+    assert not (load(load.rows[:3], "--count-again") or load(load.rows[:4])) and load.clicks == 4
+
+
+async def test_sources_from_before_level_7_are_copied_to_every_partition(monkeypatch):
+    async def ask_leader(_, partition, request, __):
+        given[partition] = [*request.values]
+
+    new = source(b"b", [(1, 10, 20)])
+    new = replace(new, fingerprint=replace(new.fingerprint, flags={BEGUN_WITH_COPIES: b""}))
+    values = {"old": registry.encode(source(b"a", [(1, 10, 20)])), "new": registry.encode(new), "\0file 1": b"?"}
+    timeline, given = SimpleNamespace(level=6, sources=values, settings=SimpleNamespace(partitions=3)), {}
+    node, duty = SimpleNamespace(leading=lambda _: SimpleNamespace(timeline=timeline)), stored.OldSources()
+    monkeypatch.setattr(stored.serving, "ask_leader", ask_leader)
+    for timeline.level, expected in (6, {}), (7, {1: ["old"], 2: ["old"]}):
+        await duty.work(node, None)
+        assert given == expected
 
 
 def test_an_import_sends_nothing_to_a_cluster_that_was_restored_meanwhile(start_cluster, tmp_path, monkeypatch, capsys):

@@ -21,14 +21,16 @@ from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
 from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.claiming import Spool, source_names
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
+from kestrel.loading.duplicates import COMPARED_ROWS, REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, column_key, shown
+from kestrel.loading.screening import Screen
 from kestrel.loading.source import FORMATS, Layout, Source, usable_parts
 from kestrel.loading.timeformat import TimeFormat
-from kestrel.times import format_duration, parse_duration
+from kestrel.settings import MINUTE_MS
+from kestrel.times import format_duration, format_time, parse_duration
 
 
 def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
@@ -51,13 +53,13 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
     add(
         "--id-salt", metavar="NAME", help="this source has other events than one that it resembles; repeat it each time"
     )
-    add("--imported-before", action="store_true", help="it was imported by 0.4.0 or before a loss, and has only grown")
     add("--apart-from", action="append", default=[], metavar="SOURCE", help="that source holds other events than this")
 
     add = parser.add_argument_group("the run").add_argument
     add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
     add("--add-type", action="append", default=[], metavar="TYPE", help="for --dry-run: a type that the cluster has")
     add("--rejects", metavar="FILE", help="where rejected rows go (default: NAME.rejects.ndjson, in this folder)")
+    add("--count-again", action="store_true", help="send a file although its rows may count a second time")
     add("--from-line", type=options.positive, default=1, metavar="N", help="start the first file at this line")
     add("--concurrency", type=options.positive, default=8, metavar="N", help="requests in flight (default: 8)")
     add("--timeout", default=patience, metavar="DURATION", help=f"give up after no progress for this long ({patience})")
@@ -104,13 +106,13 @@ def run(args: argparse.Namespace, wait: bool) -> int:
             note(f"{plural(rejects.count, 'row')} rejected; {rejects.path} has each with its line and reason:")
         for name, reject in rejects.examples:
             note(f"  {name}, line {reject.line:,}: {reject.reason}")
-        _explain_duplicates(duplicates)
+        _explain_duplicates(duplicates, rejects)
     for source in sources:
         if source.is_empty:
             note(f"{source.name} holds no events.")
         for warning in source.warnings:
             note(f"Warning: {source.name}: {warning}")
-    return 1 if rejects.count else 0
+    return 1 if rejects.count or duplicates.differing else 0
 
 
 def _assumed_types(args: argparse.Namespace) -> tuple[str, ...]:
@@ -125,8 +127,8 @@ def _assumed_types(args: argparse.Namespace) -> tuple[str, ...]:
 
 def _source_names(args: argparse.Namespace) -> list[str]:
     """One for each file, if ids are made."""
-    if not args.make_ids and (args.source is not None or args.imported_before or args.apart_from):
-        raise Invalid("--source, --imported-before and --apart-from need --make-ids; a file with ids needs none")
+    if not args.make_ids and (args.source is not None or args.apart_from):
+        raise Invalid("--source and --apart-from need --make-ids; a file with ids needs none")
     if args.make_ids and args.source is None and not args.dry_run:
         raise Invalid(
             "--make-ids needs --source NAME. The cluster remembers the file by that name, so that no row counts "
@@ -135,15 +137,20 @@ def _source_names(args: argparse.Namespace) -> list[str]:
     return [] if args.source is None else source_names(args.source, args.files)
 
 
-def _explain_duplicates(duplicates: Duplicates) -> None:
+def _explain_duplicates(duplicates: Duplicates, rejects: Rejects) -> None:
     if duplicates.count:
         note(
             f"{plural(duplicates.count, 'duplicate')} will not count: each has the advertiser, type and id of another "
-            f"row within {format_duration(duplicates.window_ms)}. If they are distinct events, they need distinct ids "
-            "(--map id=COLUMN or --make-ids)."
+            f"event within {format_duration(duplicates.window_ms)}."
         )
     for name, line, repeated in duplicates.examples:
         note(f"  {name}, line {line:,}: id {shown(repeated)}")
+    if duplicates.differing:
+        note(
+            f"{duplicates.differing:,} of them differ from that event in campaign, user, time or amount; "
+            f"{rejects.path} has their lines. An event can't be corrected. If those rows are other events, import "
+            "only them, with ids of their own, as in --map id=campaign+id."
+        )
     if not duplicates.is_complete:
         note(f"Duplicates were looked for within each {REMEMBERED_IDS:,} ids. The cluster finds them all.")
 
@@ -234,7 +241,11 @@ def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, d
                 sys.stdout.buffer.write(valid.ndjson)
             rejects.add(source.name, sorted(rejected, key=lambda reject: reject.line))
             sys.stdout.buffer.flush()
+            if duplicates.held >= COMPARED_ROWS and (sent := duplicates.take()):
+                duplicates.judge(sent, None, rejects)
         from_line = 1
+    if sent := duplicates.take():
+        duplicates.judge(sent, None, rejects)
 
 
 async def _load(
@@ -247,7 +258,8 @@ async def _load(
 ) -> None:
     began = time.monotonic()
     async with AsyncClient(options.access(args)) as client, AsyncExitStack() as cleanup:
-        loader = Loader(client, rejects, duplicates, args.concurrency, parse_duration(args.timeout, "--timeout") / 1000)
+        patience = parse_duration(args.timeout, "--timeout") / 1000
+        loader = Loader(client, rejects, duplicates, args.concurrency, patience, args.count_again)
         try:
             async with task_group() as tasks:
                 await loader.learn_settings(sources)
@@ -255,28 +267,44 @@ async def _load(
                 if names:
                     spool = Spool(cleanup.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
                     named = dict(zip(names, sources, strict=True))
-                    await loader.claim(named, args.from_line, spool, args.imported_before, args.apart_from)
+                    await loader.claim(named, args.from_line, spool, args.apart_from)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError) as error:
             _explain_stop(loader, sources, error)
             raise
     seconds = time.monotonic() - began
+    _explain_unchecked(loader.screen)
     if args.json:
         summary = {
             "saved": loader.saved,
             "pending": loader.pending,
             "rejected": rejects.count,
             "duplicates": duplicates.count,
+            "differing": duplicates.differing,
+            "uncovered": sorted(loader.screen.uncovered),
         }
         print_json(
-            {**summary, "rejects_file": str(rejects.path) if rejects.count else None, "seconds": round(seconds, 3)}
+            {
+                **summary,
+                "rejects_file": str(rejects.path) if rejects.count or duplicates.differing else None,
+                "seconds": round(seconds, 3),
+            }
         )
         return
     repeats = f"; {duplicates.count:,} of them will not count, as duplicates" if duplicates.count else ""
     say(f"{loader.saved:,} saved, {loader.pending:,} pending, {rejects.count:,} rejected, in {seconds:.1f} s{repeats}")
     if loader.pending:
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
+
+
+def _explain_unchecked(screen: Screen) -> None:
+    for flag, minute in sorted(screen.uncovered.items()):
+        name, value = flag.split(" ", 1)
+        command = f"kestrel measure {name} {shlex.quote(value)} --from {format_time(minute * MINUTE_MS)}"
+        note(f"Warning: the {name[2:]} {value} does not cover all the imported minutes. To cover them, run: {command}")
+    if not screen.partitions:
+        note("Warning: until the cluster's upgrade is finished, rows are not compared with earlier imports and events.")
 
 
 def _explain_stop(loader: Loader, sources: Sequence[Source], cause: BaseException) -> None:

@@ -1,6 +1,7 @@
 """Load history from files, and wait until all of it is counted.
 
-Running an import again is safe: an event counts once. The exit status is 1 if any row was rejected.
+Running an import again is safe: an event counts once. The exit status is 1 if any row was rejected, or
+repeats the id of an event that differs from it.
 
 examples:
   kestrel import december.parquet --dir data

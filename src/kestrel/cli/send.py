@@ -1,6 +1,7 @@
 """Send the events in files, and return once each is saved, pending or rejected.
 
-Sending a file twice is safe: an event counts once. The exit status is 1 if any row was rejected.
+Sending a file twice is safe: an event counts once. The exit status is 1 if any row was rejected, or
+repeats the id of an event that differs from it.
 
 examples:
   kestrel send events.ndjson --dir data

@@ -91,6 +91,7 @@ OPERATIONS = {
             partitions=COUNT,
             unrecorded=COUNT,
             forgotten=COUNT,
+            has_recovered=FLAG,
         ),
         required={"name": NAME},
     ),
@@ -100,23 +101,38 @@ OPERATIONS = {
         body=record(
             sources=mapping(record(fingerprint=_FINGERPRINT, first=COUNT, last=COUNT, optional={"spans": TEXT})),
             optional={
-                "imported_before": FLAG,
                 "apart_from": array(TEXT),
                 "new_times": mapping(array(COUNT)),
                 "run": TEXT,
                 "frees": FLAG,
+                "homes": mapping(array(COUNT)),
             },
         ),
     ),
     "GET /v1/sources/barred": Operation(
-        "List the minutes whose events a partition rejects",
-        record(floor=COUNT, lost=array(array(COUNT))),
+        "List the minutes whose events a partition rejects, or leaves out of a sum or view",
+        record(
+            floor=COUNT,
+            lost=array(array(COUNT)),
+            position=COUNT,
+            gaps=array(record(flag=TEXT, type=TEXT, minutes=array(array(COUNT)))),
+        ),
         optional={"partition": COUNT},
     ),
-    "POST /v1/sources/matches": Operation(
-        "Look a file's rows up in the log, for a time of which no sources are recorded",
-        record(logged=TEXT, counts=TEXT, has_made_ids=FLAG),
-        body=record(places=array({"type": "array"}), keys=TEXT, optional={"salt": TEXT}),
+    "GET /v1/imports": Operation("Ask how many partitions an import must ask", record(partitions=COUNT)),
+    "POST /v1/imports/files": Operation(
+        "Note how a file's times are read, unless they were read in another way before",
+        record(noted=FLAG),
+        body=record(
+            partition=COUNT, file=TEXT, ways=mapping(TEXT), first=COUNT, last=COUNT, optional={"replaces": FLAG}
+        ),
+    ),
+    "POST /v1/imports/originals": Operation(
+        "Compare imported rows with the earlier events that have their ids",
+        record(rows=TEXT),
+        body=record(
+            partition=COUNT, through=COUNT, advertisers=array(TEXT), keys=TEXT, optional={"summed": array(TEXT)}
+        ),
     ),
     "GET /v1/counts": Operation(
         "Read counts",

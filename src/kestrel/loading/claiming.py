@@ -23,23 +23,26 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from kestrel.client.tasks import task_group
-from kestrel.client.transport import Reply, Request, Transport
-from kestrel.errors import Conflict, Invalid, NotFound
+from kestrel.client.transport import Request, Transport
+from kestrel.errors import Conflict, Invalid
 from kestrel.levels import trimmed
 from kestrel.limits import MIB
-from kestrel.loading import cleaning
 from kestrel.loading.fingerprints import Comparison, Hashed, hashed, without_rows
 from kestrel.loading.rowids import numbers_in
 from kestrel.loading.rows import Events, Integers, Reject
 from kestrel.loading.screening import Reasons, Screen
 from kestrel.loading.source import Part, Source, read_next, usable_parts
 from kestrel.sources import wire
-from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, Fingerprint, check_name
+from kestrel.sources.wire import BEGUN_WITH_COPIES, SOURCES_IN_COMMAND, Answer, Claim, Fingerprint, check_name
 
 PARTS_AT_ONCE = 4
 QUESTIONS_AT_ONCE = 16
 SPANS_BYTES = 4 * MIB
 """In one claim. Past that, a source has one span for all its advertisers."""
+_MAY_COUNT = (
+    "was rejected before, at a time for which the cluster has no record of sources, so it may count under another id. "
+    "If it does not, import it in a new file with an --id-salt of its own"
+)
 
 
 def source_names(name: str, files: Sequence[str]) -> list[str]:
@@ -86,11 +89,10 @@ class Spool:
 
 class Claimant:
     def __init__(
-        self, transport: Transport, patience: float, spool: Spool, imported_before: bool, apart_from: Sequence[str]
+        self, transport: Transport, screen: Screen, spool: Spool, apart_from: Sequence[str], count_again: bool
     ) -> None:
-        self._transport, self._patience = transport, patience
-        self._spool, self._imported_before = spool, imported_before
-        self._apart_from, self._screen = [*apart_from], Screen(self._call)
+        self._transport, self._screen, self._call = transport, screen, screen.call
+        self._spool, self._apart_from, self._count_again = spool, [*apart_from], count_again
         self._parts: dict[Source, list[Part]] = {}
         self._answered_at = 0.0
         self._recorded = Claim({})
@@ -102,21 +104,20 @@ class Claimant:
         """Raises unless the cluster has recorded them all, each under its name."""
         run = os.urandom(8)
         while True:
-            claimed, new_times, room = {}, {}, SPANS_BYTES
+            claim, room = Claim({}, apart_from=self._apart_from, run=run), SPANS_BYTES
             answers = await self._ask(sources)
             self._answered_at = monotonic()
             for index, (name, source) in enumerate(sources.items()):
                 parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
-                found, times = await self._read(name, source, parts, answers[name])
-                if times and answers[name].partitions:
-                    new_times[name] = times
+                found, comparison = await self._read(name, source, parts, answers[name])
+                if comparison.new_times:
+                    claim.new_times[name] = comparison.new_times
                 if found:
-                    claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
-                    room -= len(claimed[name].spans)
-            stated_run = run if all(each.partitions for each in answers.values()) else b""
-            if await self._record(
-                claim := Claim(claimed, self._imported_before, self._apart_from, new_times, stated_run)
-            ):
+                    claim.sources[name] = found if len(found.spans) <= room else replace(found, spans=b"")
+                    room -= len(claim.sources[name].spans)
+                    if self._screen.partitions:
+                        claim.homes[name] = sorted(comparison.homes)
+            if await self._record(claim):
                 # Ids depend on the record, so a cluster that lacks it would count the rows again under other ids.
                 self._recorded, self._transport.cluster = claim, next(iter(answers.values())).cluster or None
                 return
@@ -130,10 +131,11 @@ class Claimant:
     async def free_rejected(self, sources: dict[str, Source]) -> None:
         """Lets those rows be mended, unless a rival import may have saved them."""
         for name, source in sources.items():
-            if self._recorded.run and source in self._rejected:
+            if source in self._rejected:
                 old = self._recorded.sources[name]
                 if new := await asyncio.to_thread(self._without_rejected, source, old.fingerprint):
-                    await self._record(Claim({name: replace(old, fingerprint=new)}, run=self._recorded.run, frees=True))
+                    freed = {name: replace(old, fingerprint=new)}
+                    await self._record(replace(self._recorded, sources=freed, frees=True))
 
     def _without_rejected(self, source: Source, known: Fingerprint) -> Fingerprint | None:
         def times_in(ordered: Integers, indexes: Integers) -> Integers:
@@ -171,18 +173,29 @@ class Claimant:
 
     async def _read(
         self, name: str, source: Source, parts: Iterator[Part], answer: Answer
-    ) -> tuple[wire.Source | None, tuple[int, int] | None]:
+    ) -> tuple[wire.Source | None, Comparison]:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
-            comparison = Comparison(answer.source, source.mapping)
+            comparison = Comparison(answer.source, source.mapping, has_copies=bool(self._screen.partitions))
             source.was_taken = comparison.was_taken
             self._parts[source] = await self._spool_all(source, parts, answer, comparison)
-            return comparison.finish(source.row_ids), comparison.new_times
+            found = comparison.finish(source.row_ids)
         except Conflict as error:
             raise Conflict(
                 f"{source.name} can't be taken as the source {name!r}: {error}. A source may only grow, or have "
                 "rejected rows mended. Use another --source only for events that this one will never hold"
             ) from None
+        if (
+            found
+            and found.first < answer.forgotten
+            and not (answer.source or answer.has_recovered or self._count_again)
+        ):
+            raise Conflict(
+                f"{source.name} has events from before a loss of partition 0, which may have taken its source. A row "
+                "would count again if it has been edited or moved since the first import, and all would if the first "
+                "row was mended. If neither happened, or the file is new, pass --count-again"
+            )
+        return found, comparison
 
     async def _spool_all(
         self, source: Source, parts: Iterator[Part], answer: Answer, comparison: Comparison
@@ -196,7 +209,6 @@ class Claimant:
 
         self._new_rows[source] = []
         spooled: list[Part] = []
-        in_doubt: dict[int, tuple[Hashed, list[Reject]]] = {}
         converting: deque[asyncio.Future[tuple[Part, Hashed, list[Reject]]]] = deque()
         try:
             while (part := await read_next(parts)) or converting:
@@ -204,39 +216,21 @@ class Claimant:
                     converting.append(asyncio.ensure_future(asyncio.to_thread(convert, part)))
                 if not part or len(converting) >= PARTS_AT_ONCE:
                     kept, hashes, rejects = await converting.popleft()
-                    if self._imported_before and answer.source is None:
-                        _refuse_uncleaned(source, rejects)
-                    kept, hashes = _without(kept, hashes, await self._screen.barred(hashes), source)
-                    if len(self._doubtful(hashes, answer)):
-                        in_doubt[len(spooled)] = hashes, rejects[-1:]
-                    else:
-                        comparison.add(hashes, rejects)
+                    reasons = await self._screen.barred(hashes) | _doubtful(hashes, answer)
+                    kept, hashes = _without(kept, hashes, reasons, source)
+                    comparison.add(hashes, rejects)
                     spooled.append(kept)
         finally:
             await asyncio.gather(*converting, return_exceptions=True)
-        if in_doubt:
-            doubtful = np.concatenate([self._doubtful(hashes, answer) for hashes, _ in in_doubt.values()])
-            reasons = await self._screen.matched(source, spooled, doubtful, answer, self._imported_before)
-            for at, (hashes, rejects) in in_doubt.items():
-                spooled[at], left = _without(spooled[at], hashes, reasons, source)
-                comparison.add(left, rejects)
         return spooled
 
-    def _doubtful(self, part: Hashed, answer: Answer) -> Integers:
-        """The new rows that may have been imported all the same, by an earlier release or before a loss."""
-        may_be_old = part.indexes < answer.source.rows if answer.source else self._imported_before
-        is_doubtful = (part.times < answer.forgotten) | ((part.times < answer.unrecorded) & may_be_old)
-        doubtful: Integers = part.indexes[part.is_new & is_doubtful]
-        return doubtful
 
-    async def _call(self, request: Request) -> Reply:
-        try:
-            return await self._transport.call(request, self._patience)
-        except NotFound as error:
-            raise Conflict(
-                f"--make-ids needs {request.path}, which this gateway lacks. Upgrade the cluster and run "
-                "`kestrel cluster finish-upgrade`"
-            ) from error
+def _doubtful(part: Hashed, answer: Answer) -> Reasons:
+    """A source from before level 7 may have rejected a row because it counted already, under another file's id."""
+    if not answer.source or BEGUN_WITH_COPIES in answer.source.flags:
+        return {}
+    is_doubtful = (part.indexes < answer.source.rows) & (part.times < max(answer.unrecorded, answer.forgotten))
+    return dict.fromkeys(part.indexes[part.is_new & is_doubtful].tolist(), _MAY_COUNT)
 
 
 def _without(part: Part, hashes: Hashed, reasons: Reasons, source: Source) -> tuple[Part, Hashed]:
@@ -250,10 +244,3 @@ def _without(part: Part, hashes: Hashed, reasons: Reasons, source: Source) -> tu
     if not (own := reasons and {row: reasons[row] for row in hashes.indexes.tolist() if row in reasons}):
         return part, hashes
     return Part(part.last_line, convert), hashes._replace(is_new=hashes.is_new & ~np.isin(hashes.indexes, [*own]))
-
-
-def _refuse_uncleaned(source: Source, rejects: list[Reject]) -> None:
-    """Earlier releases cleaned and sent such rows. If they were now mended as rejects, they would count again."""
-    for reject in rejects:
-        if cleaning.ADVICE in reject.reason:
-            raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}. Earlier releases cleaned it")

@@ -1,6 +1,6 @@
 """Events as the cluster will read them, from its own decoder."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,9 @@ class Decoded(NamedTuple):
     """Their places among all the events."""
     reasons: dict[int, str]
     """By place, why the cluster will reject the others."""
+
+    def without(self, places: Collection[int]) -> Columns:
+        return self.columns.take(~np.isin(self.indexes, [*places])) if places else self.columns
 
 
 def decode(text: memoryview, offsets: NDArray[np.int32], added_types: Sequence[str] = ()) -> Decoded:

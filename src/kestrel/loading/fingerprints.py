@@ -22,7 +22,7 @@ from kestrel.loading.rows import Events, Integers, Mask, Reject
 from kestrel.loading.source import Part
 from kestrel.names import partition_of
 from kestrel.sources import wire
-from kestrel.sources.wire import BLOCKS, REJECTED_BYTES, SPAN, TIME_BITS, Answer, Fingerprint
+from kestrel.sources.wire import BEGUN_WITH_COPIES, BLOCKS, REJECTED_BYTES, SPAN, TIME_BITS, Answer, Fingerprint
 from kestrel.times import format_time
 
 Hashes = NDArray[np.uint64]
@@ -42,8 +42,7 @@ class Hashed(NamedTuple):
     events: Hashes
     advertisers: Hashes
     times: Integers
-    partitions: Integers | None
-    """None if the cluster doesn't say how many it has."""
+    partitions: Integers
     is_new: Mask
     """Whether this import takes it, and no earlier one has."""
 
@@ -71,7 +70,7 @@ def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tup
     is_flawed = np.isin(numbers, [*flaws])
     flawed = dict(zip(valid[is_flawed].tolist(), map(flaws.__getitem__, numbers[is_flawed].tolist()), strict=True))
     reasons = reasons | too_old | too_new | flawed
-    partitions = _partitions(columns.text("advertiser"), answer.partitions) if answer.partitions else None
+    partitions = partitions_of(columns.text("advertiser"), answer.partitions or 1)
     is_new = ~(is_known | np.isin(valid, [*reasons]))
     return (
         events.without(reasons),
@@ -79,7 +78,7 @@ def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tup
     )
 
 
-def _partitions(advertisers: Text, count: int) -> Integers:
+def partitions_of(advertisers: Text, count: int) -> Integers:
     names = advertisers.to_arrow().dictionary_encode()
     homes = np.array([partition_of(name, count) for name in names.dictionary.to_pylist()], np.int64)
     return homes.take(np.asarray(names.indices))
@@ -115,8 +114,12 @@ class _Digest:
 class Comparison:
     """Of one file, whose parts are added in any order. It raises `Conflict` if the file differs from its source."""
 
-    def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
+    def __init__(self, known: Fingerprint | None, mapping: Mapping, has_copies: bool = False) -> None:
         self._known = known
+        has_copies = BEGUN_WITH_COPIES in known.flags if known else has_copies
+        self._notes = {BEGUN_WITH_COPIES: b""} if has_copies else {}
+        self.homes = set[int]()
+        """The partitions of the taken rows."""
         self._sends_dropped = mapping.drop_unmapped and bool(mapping.renamed)
         """Then events may have columns that their digest lacks."""
         self._salt = b"" if mapping.id_salt is None else _digest_of(mapping.id_salt)
@@ -144,6 +147,7 @@ class Comparison:
         is_taken = was_taken | part.is_new
         self._old.add(part, was_taken)
         self._new.add(part, is_taken)
+        self.homes.update(np.unique(part.partitions[is_taken]).tolist())
         blocks, places = np.divmod(part.indexes, self._old.block_rows)
         is_first = was_taken & (places == 0)
         self._block_lines[blocks[is_first]] = part.lines[is_first]
@@ -165,7 +169,7 @@ class Comparison:
         self._new.cover(ids.rows)
         first_rows = tuple(dict.fromkeys([ids.seed, ids.first_row]))
         digests = self._new.blocks.tobytes(), self._new.events.tobytes()
-        flags = self._flags | {_HEADER: _digest_of(ids.headers)}
+        flags = self._flags | self._notes | {_HEADER: _digest_of(ids.headers)}
         fingerprint = Fingerprint(1, first_rows, self._salt, flags, ids.rows, _rejected(taken), *digests)
         if known:
             is_same = np.array_equal(taken, self.was_taken)
@@ -191,7 +195,7 @@ class Comparison:
             raise Conflict(f"another {flags} changes the events of rows that were imported")
 
     def _compare_headers(self, known: Fingerprint, ids: RowIds) -> None:
-        noted = known.flags.get(_HEADER)  # Release 0.5.0 noted none.
+        noted = known.flags.get(_HEADER)  # The oldest sources have none.
         if not ids.headers or any(noted == _digest_of(ids.headers[: end + 1]) for end in range(len(ids.headers))):
             return
         if (noted and self._sends_dropped) or self._old.events.tobytes() != known.events:

@@ -1,9 +1,10 @@
 """Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -17,11 +18,12 @@ from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
-from kestrel.loading.duplicates import Duplicates
+from kestrel.loading.duplicates import COMPARED_ROWS, Duplicates
 from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Reject
-from kestrel.loading.source import Part, Source, check_start, parts_from, read_next
+from kestrel.loading.rows import Events, Reject
+from kestrel.loading.screening import Screen
+from kestrel.loading.source import Source, check_start, parts_from, read_next
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -29,7 +31,13 @@ BODY_BYTES = 2 * MIB
 
 class Loader:
     def __init__(
-        self, client: AsyncClient, rejects: Rejects, duplicates: Duplicates, concurrency: int, patience: float
+        self,
+        client: AsyncClient,
+        rejects: Rejects,
+        duplicates: Duplicates,
+        concurrency: int,
+        patience: float,
+        count_again: bool = False,
     ) -> None:
         self._client = client
         self._concurrency = concurrency
@@ -41,6 +49,9 @@ class Loader:
         self._next = (0, 1)
         self._claimant: Claimant | None = None
         self._named: dict[str, Source] = {}
+        self._count_again = count_again
+        self._waits = False
+        self.screen = Screen(lambda request: client.transport.call(request, patience))
         self.rejects = rejects
         self.claiming = False
         self.sending = True
@@ -63,7 +74,10 @@ class Loader:
     async def learn_settings(self, sources: Sequence[Source]) -> None:
         """Call this first. It says which rows are duplicates, and what the cluster counts."""
         self._duplicates.set_window((await self._get("/v1/dedup-window"))["milliseconds"])
+        with suppress(Conflict, NotFound):  # The upgrade to level 7 is not finished.
+            self.screen.partitions = (await self._get("/v1/imports"))["partitions"]
         await self._learn_fields(sources)
+        self._duplicates.summed = tuple(sources[0].mapping.summed)
 
     async def _learn_fields(self, sources: Sequence[Source]) -> None:
         mapping = await with_measured_fields(sources[0].mapping, self._client.transport, self._patience)
@@ -73,18 +87,13 @@ class Loader:
             source.mapping = mapping
 
     async def _get(self, path: str) -> Any:
-        return (await self._client.transport.call(Request("GET", path), self._patience)).json()
+        return (await self.screen.call(Request("GET", path))).json()
 
     async def claim(
-        self,
-        sources: dict[str, Source],
-        from_line: int,
-        spool: Spool,
-        imported_before: bool,
-        apart_from: Sequence[str] = (),
+        self, sources: dict[str, Source], from_line: int, spool: Spool, apart_from: Sequence[str] = ()
     ) -> None:
         """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
-        claimant = Claimant(self._client.transport, self._patience, spool, imported_before, apart_from)
+        claimant = Claimant(self._client.transport, self.screen, spool, apart_from, self._count_again)
         self.claiming = True
         try:
             await claimant.claim(sources, from_line)
@@ -95,15 +104,23 @@ class Loader:
             source.bytes_read = 0
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
-        self._next = (0, from_line)
+        self._next, self._waits = (0, from_line), wait
         async with task_group() as tasks:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
             self.sending = False
             if self._claimant:
                 await self._claimant.free_rejected(self._named)
+            await self._compare()
             if not wait:
                 following.cancel()
+
+    async def _compare(self) -> None:
+        """Only a run that waits asks about earlier events, since the cluster must read their minutes."""
+        if sent := (duplicates := self._duplicates).take():
+            is_asked = self._waits and self.screen.partitions
+            found = await self.screen.verdicts(sent, duplicates.summed) if is_asked else None
+            duplicates.judge(sent, found, self.rejects)
 
     async def _follow_receipts(self) -> None:
         try:
@@ -121,25 +138,33 @@ class Loader:
             for index, source in enumerate(sources):
                 self._next = max(self._next, (index, 1))
                 parts = (self._claimant.parts if self._claimant else parts_from)(source, self._next[1])
+                is_noted = bool(self._claimant) or not self.screen.partitions
                 while part := await read_next(parts):
                     if source.size is None and not self._claimant:  # A pipe may outlast any setting.
                         await self._learn_fields([source])
                     if part.is_first:
                         await asyncio.to_thread(check_start, source, part)
+                    convert = cache(part.convert if self._claimant else partial(part.events, source.mapping))
+                    if not is_noted:
+                        events = await asyncio.to_thread(convert)
+                        is_noted = await self.screen.note_reading(source, events, self._count_again)
+                    if self._duplicates.held >= COMPARED_ROWS:
+                        await self._compare()
                     await slots.acquire()
                     while self._receipts.full:
                         await asyncio.sleep(POLL_S)
                     # Not the line after: a line of a JSON document may go on in the next part.
                     start, self._next = self._next, (index, part.last_line)
                     self._unfinished.append(start)
-                    tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
+                    tasks.create_task(self._send(source, convert, start)).add_done_callback(lambda _: slots.release())
 
-    async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = await asyncio.to_thread(part.convert if self._claimant else partial(part.events, source.mapping))
-        events = events.since(start[1])
+    async def _send(self, source: Source, convert: Callable[[], Events], start: tuple[int, int]) -> None:
+        events = (await asyncio.to_thread(convert)).since(start[1])
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
+            if self._waits:
+                await self.screen.learn_for(decoded.columns)
             parcel = Parcel(bytes(batch.ndjson), len(lines))
             try:
                 delivery = await parcel.deliver(self._client.transport, self._patience)
@@ -149,6 +174,8 @@ class Loader:
             self._duplicates.add(
                 source.name, lines, decoded, rejected := [each.index or 0 for each in delivery.rejected]
             )
+            if source.mapping.summed or source.mapping.viewed:
+                await self.screen.note_uncovered(decoded.without(rejected))
             if self._claimant and rejected and not parcel.in_doubt:
                 columns, valid, _ = decoded
                 self._claimant.note_rejected(source, columns.text("id").to_arrow().filter(np.isin(valid, rejected)))

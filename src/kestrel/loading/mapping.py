@@ -4,7 +4,6 @@ import shlex
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property, partial
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -62,8 +61,6 @@ class Mapping:
     """The fields that the cluster sums, and for which types. They can refuse a file or a row, but change no event."""
     viewed: tuple[str, ...] = ()
     """Likewise the fields of its views."""
-    coverage: list[dict[str, Any]] = field(default_factory=list)
-    """From when each sum and view applies, as `/v1/measured-fields` says it."""
     without: tuple[str, ...] = ()
     """Fields of sums and views that these events may miss."""
     for_digest: bool = False
@@ -138,8 +135,9 @@ class Mapping:
 
     @cached_property
     def _joined_keys(self) -> set[str]:
-        joined = (keys for name, keys in self.sources.items() if len(keys) > 1 and name != "time")
-        return {key for keys in joined for key in keys} - {*FIELDS}
+        """Those that no field has by themselves. A time has all of its columns' digits."""
+        moved = {key for name, keys in self.sources.items() if len(keys) == 1 or name == "time" for key in keys}
+        return {key for keys in self.sources.values() for key in keys} - moved - {*FIELDS}
 
     def is_own_digest(self, names: dict[str, str]) -> bool:
         """Whether `for_digest` changes nothing for a text table with these `Rows.names`."""

@@ -36,7 +36,7 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     fields = (await transport.call(Request("GET", "/v1/measured-fields"), patience)).json()
     summed = {each["field"]: tuple(each["types"]) for each in fields["sums"] if each["field"] not in mapping.without}
     viewed = tuple(field for field in fields["views"] if field not in mapping.without)
-    return replace(mapping, summed=summed, viewed=viewed, coverage=fields.get("coverage", []))
+    return replace(mapping, summed=summed, viewed=viewed)
 
 
 def _members(events: Events) -> Members:

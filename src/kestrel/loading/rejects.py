@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 from hashlib import sha256
+from itertools import islice
 from pathlib import Path
 from typing import BinaryIO
 
@@ -45,6 +46,12 @@ class Rejects:
         self._syncing = threading.Lock()
 
     def add(self, name: str, rejects: Collection[Reject]) -> None:
+        self.write(name, rejects)
+        self.count += len(rejects)
+        self.examples += [(name, reject) for reject in islice(rejects, EXAMPLES - len(self.examples))]
+
+    def write(self, name: str, rejects: Collection[Reject]) -> None:
+        """Without counting them."""
         printable_name = name.encode(errors="replace").decode()
         if rejects and self._is_gone():
             self.sync()
@@ -60,9 +67,6 @@ class Rejects:
                 self._earlier[digest] -= 1
             else:
                 self._file.write(line)
-            self.count += 1
-            if len(self.examples) < EXAMPLES:
-                self.examples.append((name, reject))
         if self._file is not None:
             self._file.flush()
 

@@ -83,8 +83,6 @@ class Part:
     """Under `Mapping.for_digest`, if that may give other events."""
     is_first: bool = False
     marks: Marks | None = None
-    first_row: bytes = b""
-    """Of the file, if this is its first part: a digest that no flag changes."""
 
     def events(self, mapping: Mapping) -> Events:
         """As they are sent."""
@@ -104,6 +102,8 @@ class Source:
         self.was_taken = np.zeros(0, np.bool_)
         """For each of its known rows, whether an import has taken it."""
         self.row_ids = RowIds(mapping.id_salt)
+        self.first_row = b""
+        """Its digest, once it has been read."""
         self._parquet: Parquet | None = None
         self._text: Text | None = None
         self.is_empty = True
@@ -157,6 +157,7 @@ class Source:
                         raise Invalid(misencoded(self._bad_line, self._layout.encoding))
                     if isinstance(batch, Rows) and self._text and batch.columns:
                         self.mapping.check_measured(batch.names.values())
+                    self.first_row = self.first_row or first_row(batch)
                     if row_ids:
                         batch.ids = row_ids.next(batch)
                     doubt = self._doubt(batch, column)
@@ -180,9 +181,7 @@ class Source:
         is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.names)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
         marks = None if self.size is None else self._first_marks
-        return Part(
-            last_line, convert, others, flaws, for_digest, is_first, marks, first_row(batch) if is_first else b""
-        )
+        return Part(last_line, convert, others, flaws, for_digest, is_first, marks)
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):

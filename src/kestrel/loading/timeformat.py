@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from kestrel.errors import Invalid
 from kestrel.loading.rows import Faults, Integers, Mask, mask_of, shown
 from kestrel.serving.calendar import zone_named
+from kestrel.times import format_duration
 
 NANOSECONDS_IN = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 QUARTER_HOUR_MS = 900_000
@@ -69,6 +70,11 @@ class TimeFormat:
 
     def flags(self) -> dict[str, object]:
         return {"--time-format": self._pattern, "--tz": self._zone and str(self._zone), "--shift": self._shift_ms}
+
+    def ways(self) -> dict[str, str]:
+        """`flags` as text, without those that were not given."""
+        flags = self.flags() | {"--shift": format_duration(self._shift_ms)}
+        return {flag: str(value)[:64] for flag, value in flags.items() if value}
 
     def read(self, column: pa.Array, faults: Faults) -> Integers:
         """`column` holds text or timestamps. The result is meaningless for rows with a fault."""

@@ -23,6 +23,7 @@ from kestrel.slowpath import salvaging
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
+from kestrel.sources.stored import OldSources
 from kestrel.stripes import compacting, recounting, resizing
 from kestrel.stripes.gathering import Gatherer
 from kestrel.timeline.stripes import is_stripe
@@ -70,6 +71,7 @@ async def lead(node: Node, partition: Partition) -> None:
                 orders = recording.OrderRecorder().work
                 tasks.create_task(_repeat(node, partition, recording.ORDERS_DUTY, orders, recording.EVERY_S))
             if partition.number == 0:
+                tasks.create_task(_repeat(node, partition, OldSources.DUTY, OldSources().work, 2.0))
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
                 )

@@ -1,39 +1,26 @@
-"""`/v1/sources`, at a gateway and at the leader of the partition that holds the sources."""
-
-from __future__ import annotations
+"""`/v1/sources` and `/v1/imports`, at a gateway and at the leader of the partition that holds the sources."""
 
 import asyncio
 from functools import partial
-from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from kestrel import levels
-from kestrel.errors import Invalid, Unavailable
+from kestrel.errors import Invalid
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
-from kestrel.names import partition_of
 from kestrel.serving import source as serving
 from kestrel.serving.host import Host
-from kestrel.settings import MINUTE_MS
-from kestrel.sources import lookups, registry
-from kestrel.sources.wire import LOOKUP_S, PARTITION, Answer, Barred, Claim, Lookup, Matches, check_name
-from kestrel.timeline.records import Sources
-from kestrel.timeline.timeline import Timeline
+from kestrel.sources import lookups, registry, stored
+from kestrel.sources.wire import LOOKUP_S, PARTITION, Answer, Barred, Claim, Question, Reading, Verdicts, check_name
 from kestrel.topics import topic
 
-if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
 
-
-@levels.since(5)
 @topic(0x5D1C83A7)
 class ReadSource(Struct, frozen=True):
     name: str
 
 
-@levels.since(5)
 @topic(0xB2E9406F)
 class RecordSources(Struct, frozen=True):
     claim: bytes
@@ -45,12 +32,16 @@ def install(node: Host) -> None:
     node.network.handle(ReadSource, keeper.read, stoppable=True)
     node.network.handle(RecordSources, keeper.record, stoppable=True)
     node.network.handle(lookups.ReadBarred, partial(lookups.read_barred, node), stoppable=True)
-    node.network.handle(lookups.FindMatches, partial(lookups.find_matches, node), stoppable=True)
+    node.network.handle(lookups.FindOriginals, partial(lookups.find_originals, node), stoppable=True)
+    node.network.handle(stored.SwapCopies, partial(stored.swap_copies, node), stoppable=True)
+    node.network.handle(stored.NoteReading, partial(stored.note_reading, node), stoppable=True)
     if node.api is not None:
         node.api.route("GET", "/v1/sources/barred", keeper.barred, Access.INGEST)
-        node.api.route("POST", "/v1/sources/matches", keeper.matches, Access.INGEST, only_reads=True)
         node.api.route("GET", "/v1/sources", keeper.get, Access.INGEST)
         node.api.route("POST", "/v1/sources", keeper.post, Access.INGEST)
+        node.api.route("GET", "/v1/imports", keeper.layout, Access.INGEST)
+        node.api.route("POST", "/v1/imports/files", keeper.files, Access.INGEST)
+        node.api.route("POST", "/v1/imports/originals", keeper.originals, Access.INGEST, only_reads=True)
 
 
 class Keeper:
@@ -59,7 +50,6 @@ class Keeper:
         self._turn = asyncio.Lock()
 
     async def get(self, request: Request) -> Response:
-        levels.require(self._node.view.level, "a named source", 5)
         question = ReadSource(check_name(request.required("name")))
         return json_response(await serving.ask_leader(self._node, PARTITION, question, Answer))
 
@@ -67,63 +57,68 @@ class Keeper:
         def read_claim() -> RecordSources:
             for name in (claim := request.json(Claim)).sources:
                 check_name(name)
-            if claim.apart_from:
-                levels.require(self._node.view.level, "--apart-from", 6)
+            for home in {home for homes in claim.homes.values() for home in homes}:
+                self._check(request, home)
             return RecordSources(msgpack.encode(levels.trimmed(claim)))
 
-        levels.require(self._node.view.level, "a named source", 5)
         order = await asyncio.to_thread(read_claim)
         return json_response({"recorded": await serving.ask_leader(self._node, PARTITION, order, bool)})
 
     async def barred(self, request: Request) -> Response:
-        levels.require(self._node.view.level, request.path, 6)
         partition = int(request.choice("partition", *map(str, range(self._node.view.settings.partitions))))
         return json_response(await serving.ask_leader(self._node, partition, lookups.ReadBarred(partition), Barred))
 
-    async def matches(self, request: Request) -> Response:
-        levels.require(self._node.view.level, request.path, 6)
-        lookup = await asyncio.to_thread(request.json, Lookup)
-        partition, *others = {partition_of(name, self._node.view.settings.partitions) for name, _ in lookup.places}
-        known = await serving.ask_leader(self._node, PARTITION, ReadSource(""), Answer)
-        if others or max(minute for _, minute in lookup.places) * MINUTE_MS >= max(known.unrecorded, known.forgotten):
-            raise Invalid("places must lie in one partition, and in a time for which no sources are recorded")
-        question = lookups.FindMatches(partition, sorted(lookup.places), lookup.keys, lookup.salt)
-        return json_response(await serving.ask_leader(self._node, partition, question, Matches, LOOKUP_S))
+    async def layout(self, request: Request) -> Response:
+        self._check(request, PARTITION)
+        return json_response({"partitions": self._node.view.settings.partitions})
+
+    async def files(self, request: Request) -> Response:
+        partition = self._check(request, (reading := request.json(Reading)).partition)
+        is_noted = await serving.ask_leader(self._node, partition, stored.NoteReading(reading), bool)
+        return json_response({"noted": is_noted})
+
+    async def originals(self, request: Request) -> Response:
+        question = await asyncio.to_thread(request.json, Question)
+        partition, order = self._check(request, question.partition), lookups.FindOriginals(question)
+        return json_response(Verdicts(await serving.ask_leader(self._node, partition, order, bytes, LOOKUP_S)))
+
+    def _check(self, request: Request, partition: int) -> int:
+        levels.require(self._node.view.level, request.path, 7)
+        if not 0 <= partition < self._node.view.settings.partitions:
+            raise Invalid(f"there is no partition {partition}")
+        return partition
 
     async def read(self, request: ReadSource) -> Answer:
-        timeline = (partition := await self._confirmed()).timeline
-        stored = timeline.sources.get(request.name)
-        fingerprint = registry.decode(stored).fingerprint if stored else None
-        ahead_ms = timeline.settings.ahead_ms
-        answer = Answer(fingerprint, timeline.time, _oldest(timeline), timeline.time + ahead_ms)
-        if timeline.level < 6:
-            return answer
-        return replace(
-            answer,
+        await stored.recover(self._node)
+        timeline = (partition := self._node.leading(PARTITION)).timeline
+        value, ahead_ms = timeline.sources.get(request.name), timeline.settings.ahead_ms
+        cluster = self._node.view.cluster
+        return Answer(
+            registry.decode(value).fingerprint if value else None,
+            timeline.time,
+            stored.oldest(timeline),
+            timeline.time + ahead_ms,
             partitions=timeline.settings.partitions,
             unrecorded=timeline.upgraded and timeline.upgraded + ahead_ms,
             forgotten=partition.forgot_at and partition.forgot_at + ahead_ms,
-            cluster=self._node.view.cluster.id,
+            cluster=cluster.id,
+            has_recovered=cluster.level >= 7 and partition.forgot_at > max(cluster.upgraded, 1000 * cluster.created),
         )
 
     async def record(self, request: RecordSources) -> bool:
         """Safe to repeat. False if another import has changed one of the sources since the loader read it."""
+
+        def decide(own: stored.Values) -> stored.Values | None:
+            return registry.changes_for(claim, stored.sources_in(own), timeline.upgraded, stored.oldest(timeline))
+
         async with self._turn:
             claim = await asyncio.to_thread(msgpack.Decoder(Claim).decode, request.claim)
-            while True:
-                timeline = (await self._confirmed()).timeline
-                seen, basis = timeline.sources_changed, (dict(timeline.sources), timeline.upgraded, _oldest(timeline))
-                if not (values := await asyncio.to_thread(registry.changes_for, claim, *basis, timeline.level)):
-                    return values is not None
-                if await self._node.leading(PARTITION).propose(Sources(seen, values)):
-                    return True
-
-    async def _confirmed(self) -> Partition:
-        partition = await serving.confirmed(self._node, PARTITION)
-        if partition.timeline.level < 5:
-            raise Unavailable(f"partition {PARTITION} has not yet logged the end of the upgrade; try again")
-        return partition
-
-
-def _oldest(timeline: Timeline) -> int:
-    return max(timeline.time - timeline.settings.retention_ms, timeline.floor * MINUTE_MS)
+            await stored.recover(self._node)
+            timeline = self._node.leading(PARTITION).timeline
+            if claim.homes:
+                stored.require_level(timeline)
+            is_recorded = await stored.change(self._node, PARTITION, decide)
+        if is_recorded and timeline.level >= 7:
+            everywhere = range(timeline.settings.partitions)
+            await stored.copy_out(self._node, {name: claim.homes.get(name, everywhere) for name in claim.sources})
+        return is_recorded

@@ -1,18 +1,52 @@
-"""The hashes by which a file's rows are looked up in the log. Loader and cluster compute them alike."""
+"""What is compared between an imported row and the event whose id it repeats. Loader and cluster compute it alike."""
+
+from collections.abc import Iterable
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Text, hash_keys
-from kestrel.sources.wire import KEY
+from kestrel.settings import MINUTE_MS
+from kestrel.sources.wire import KEY, Verdict
 
-_CONTENT = ("type", "advertiser", "campaign", "time", "user", "ip", "server")
+Keys = NDArray[np.void]
+_NO_USER = hash_keys(Text.from_arrow(pa.array([None], pa.string())))[0, 0].astype(np.uint32)
 
 
-def keys_of(events: Columns) -> NDArray[np.void]:
-    columns = events.to_arrow(("id", *_CONTENT))
-    texts = [Text.from_arrow(columns[name].combine_chunks()) for name in ("id", *_CONTENT)]
+def keys_of(events: Columns, ids: NDArray[np.uint64], summed: Iterable[str]) -> Keys:
+    """`ids` are the first words of their `id_keys`."""
     keys = np.zeros(len(events), KEY)
-    keys["content"], keys["event"] = hash_keys(*texts[1:])[:, 0], hash_keys(*texts)[:, 0]
+    keys["id"], keys["time"] = ids, events.time
+    for name in "campaign", "user":
+        keys[name] = hash_keys(events.text(name))[:, 0].astype(np.uint32)
+    for field in summed:
+        text = events.text("extra").member(field).to_arrow()
+        is_number = pc.match_substring_regex(text, r"^\d{1,9}(\.\d+)?([eE](-\d\d?|\+?0?\d))?$")
+        keys["amount"] += pc.if_else(is_number, text, None).cast(pa.float64()).fill_null(0).to_numpy()
     return keys
+
+
+def verdicts(asked: Keys, logged: Keys, window: int) -> NDArray[np.uint8]:
+    """A `Verdict` for each asked row. Its original is the first logged one with its id within `window` minutes."""
+    ids = np.unique(np.append(asked["id"], logged["id"]))
+    ours, theirs = (ids.searchsorted(each["id"]) << 32 | each["time"] // MINUTE_MS for each in (asked, logged))
+    places, firsts = np.unique(theirs, return_index=True)
+    ranges = np.stack([places.searchsorted(ours - window), places.searchsorted(ours + window, "right")], axis=1)
+    order = ours.argsort()
+    order = order[ranges[order, 0] < ranges[order, 1]]
+    originals = np.minimum.reduceat(np.append(firsts, 0), ranges[order].ravel())[::2]
+    found = np.full(len(asked), Verdict.NEW, np.uint8)
+    found[order] = _compare(asked[order], logged[originals])
+    return found
+
+
+def _compare(rows: Keys, originals: Keys) -> NDArray[np.uint8]:
+    """A log may leave out the user, price or milliseconds of an event that it repeats."""
+    have_users = (rows["user"] != _NO_USER) & (originals["user"] != _NO_USER)
+    is_alike = (abs(rows["time"] - originals["time"]) >= 1000) | (have_users & (rows["user"] != originals["user"]))
+    has_other_amount = (rows["amount"] != 0) & (rows["amount"] != originals["amount"])
+    is_other = (rows["campaign"] != originals["campaign"]) | has_other_amount
+    return np.select([is_other, is_alike], [Verdict.OTHER, Verdict.ALIKE], Verdict.SAME).astype(np.uint8)

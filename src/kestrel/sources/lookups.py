@@ -1,60 +1,105 @@
-"""What a loader asks of an advertiser's own partition, before it takes a row."""
+"""What a loader asks of an advertiser's own partition."""
+
+from itertools import chain, pairwise
 
 import numpy as np
-import pyarrow.compute as pc
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from kestrel import levels
-from kestrel.archive.scan import as_mask
+from kestrel.archive.minutes import Minutes
+from kestrel.archive.scan import Selection
+from kestrel.counting.definition import id_keys
+from kestrel.counting.epoch import Epoch, summed_field
+from kestrel.errors import Damaged
 from kestrel.serving import source as serving
+from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.sources.keys import keys_of
-from kestrel.sources.search import events_near, search
-from kestrel.sources.wire import KEY, Barred, Matches, Place
+from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.slowpath.tail import select_tail
+from kestrel.sources.keys import keys_of, verdicts
+from kestrel.sources.wire import KEY, Barred, Gap, Question
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
 
-@levels.since(6)
 @topic(0x7C3E91D4)
 class ReadBarred(Struct, frozen=True):
     partition: int
 
 
-@levels.since(6)
-@topic(0x2AF6B058)
-class FindMatches(Struct, frozen=True):
-    """As `wire.Lookup`."""
-
-    partition: int
-    places: list[Place]
-    keys: bytes
-    salt: str
+@levels.since(7)
+@topic(0x61B7D92E)
+class FindOriginals(Struct, frozen=True):
+    question: Question
 
 
 async def read_barred(node: Host, request: ReadBarred) -> Barred:
     timeline = (await serving.confirmed(node, request.partition)).timeline
     lost = [(start, min(end, timeline.closed_until)) for start, end in timeline.frozen()]
-    return Barred(0 if timeline.has_first_floor else timeline.floor, lost)
+    floor = 0 if timeline.has_first_floor else timeline.floor
+    return Barred(floor, lost, timeline.position, _gaps(timeline)) if node.view.level >= 7 else Barred(floor, lost)
 
 
-async def find_matches(node: Host, request: FindMatches) -> Matches:
-    return await search(node, request, count_matches)
+def _gaps(timeline: Timeline) -> list[Gap]:
+    """The minutes to which a sum or view that is now in force does not apply."""
+    latest, gaps = _measures(timeline.in_force), dict[tuple[str, str], list[tuple[int, int]]]()
+    starts = {0, *(each for first, epoch in timeline.schedule for each in (first, *dict(epoch.earlier)))}
+    for start, end in pairwise(sorted(starts)) if latest else ():
+        for key in latest - _measures(timeline.epoch_of(start).at(start)):
+            spans = gaps.setdefault(key, [])
+            spans.append((spans.pop()[0] if spans and spans[-1][1] == start else start, end))
+    return [Gap(*key, spans) for key, spans in gaps.items()]
 
 
-def count_matches(
-    store: FileStore, request: FindMatches, edges: tuple[int, ...], files: bytes, tail: Located | None
-) -> Matches:
+def _measures(epoch: Epoch) -> set[tuple[str, str]]:
+    sums = {(f"--sum {kind}={summed_field(summed)}", kind) for kind, summed in epoch.sums.items()}
+    return sums | {(f"--view {name}={','.join(fields)}", "") for name, fields in epoch.views.items()}
+
+
+async def find_originals(node: Host, request: FindOriginals) -> bytes:
+    """A `Verdict` for each key. Expired and lost records are not found."""
+    question = request.question
+    partition = await serving.confirmed(node, question.partition)
+    window = partition.timeline.settings.dedup_minutes
+    near = Minutes.of(np.frombuffer(question.keys, KEY)["time"] // MINUTE_MS).widen(window)
+    await partition.archive_stripes(question.through, near.edges[0], near.edges[-1])
+
+    async def attempt() -> bytes:
+        timeline = partition.timeline
+        archived, lost = timeline.archived, {each.file.name for each in timeline.absent.values() if each.frozen}
+        minutes = near.within(timeline.floor, END_OF_TIME)
+        stored = timeline.select("archive", near.edges[0], near.edges[-1])
+        files = [each for each in stored if each.first <= question.through and minutes.overlaps(each.start, each.end)]
+        files = [each for each in files if each.name not in lost]
+        tail = partition.tail(archived) if minutes.edges and question.through > archived else None
+        if not (files or tail):
+            return bytes(len(question.keys) // KEY.itemsize)
+        arguments = question, window, minutes.edges, msgpack.encode(files), tail
+        try:
+            return await read_files(node, partition, "log", files, search, *arguments)
+        except Damaged as error:
+            if tail is not None and partition.timeline.archived > archived:
+                raise Superseded("the log was archived while it was being searched; try again") from error
+            raise
+
+    async with node.workers.turn("log", ""):
+        return await with_new_snapshots(attempt)
+
+
+def search(
+    store: FileStore, question: Question, window: int, edges: tuple[int, ...], files: bytes, tail: Located | None
+) -> bytes:
     """Runs in a worker."""
-    asked, found = np.frombuffer(request.keys, KEY), [np.zeros(0, KEY)]
-    wanted = np.unique(asked["content"])
-    made_id = "^[0-9a-f]{32}-[0-9]+" + (f"-{request.salt}$" if request.salt else "(-[0-9a-f]{16})?$")
-    for events in events_near(store, request.places, edges, files, tail):
-        if (is_made := pc.match_substring_regex(events.text("id").to_arrow(), made_id)).true_count:
-            keys = keys_of(events.take(as_mask(is_made)))
-            found.append(keys[wanted.take(wanted.searchsorted(keys["content"]), mode="clip") == keys["content"]])
-    logged = np.concatenate(found)
-    contents = np.sort(logged["content"][np.unique(logged["event"], return_index=True)[1]])
-    counts = contents.searchsorted(asked["content"], "right") - contents.searchsorted(asked["content"])
-    return Matches(np.isin(asked["event"], logged["event"]).tobytes(), counts.astype("<u4").tobytes(), len(found) > 1)
+    selection = Selection(Minutes(*edges), through=question.through, advertisers=sorted(question.advertisers))
+    parts = selection.parts(store, msgpack.decode(files, type=list[FileRef]))
+    asked = np.frombuffer(question.keys, KEY)
+    wanted, found, positions = np.unique(asked["id"]), [asked[:0]], [np.zeros(0, np.int64)]
+    for events in filter(len, chain((selection.open(part).events() for part in parts), select_tail(tail, selection))):
+        ids = id_keys(events)[:, 0]
+        if (is_wanted := wanted.take(wanted.searchsorted(ids), mode="clip") == ids).any():
+            found.append(keys_of(events := events.take(is_wanted), ids[is_wanted], question.summed))
+            positions.append(events.position())
+    return verdicts(asked, np.concatenate(found)[np.concatenate(positions).argsort()], window).tobytes()

@@ -1,7 +1,7 @@
 """Decides whether the cluster takes a claim, and what it then stores. Pure."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -27,9 +27,7 @@ def encode(source: Source) -> bytes:
     return msgspec.msgpack.encode(trimmed(source))
 
 
-def changes_for(
-    claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int, level: int = 6
-) -> dict[str, bytes] | None:
+def changes_for(claim: Claim, stored: Mapping[str, bytes], upgraded: int, oldest: int) -> dict[str, bytes] | None:
     """The values to store, where an empty one deletes. None if another import has changed one of the sources.
 
     `upgraded` is when the cluster began to record sources, and events before `oldest` have expired.
@@ -47,23 +45,30 @@ def changes_for(
             return None
         if old and (new.salt != old.salt or new.first_rows[0] != old.first_rows[0] or new.rows < old.rows):
             raise Invalid(f"the source {name!r} must keep its rows and their ids; use `kestrel import`")
-        run = claim.run if level >= 6 else b""
-        changed[name] = replace(source, grew_into=known[name].grew_into if old else (), sole_run=run)
+        changed[name] = replace(source, grew_into=known[name].grew_into if old else (), sole_run=claim.run)
     if added := {name: source for name, source in changed.items() if name not in known}:
         may_be_old = any(source.first < upgraded for source in added.values())
-        if not claim.imported_before:
-            _check_upgrade(added, upgraded)
+        _check_upgrade(added, upgraded)
         _check_first_rows(added, known, _remedy(may_be_old))
         _check_spans(added, known, claim, _remedy(may_be_old))
-    # Below level 6, a source that grew into another could not be declared to differ from it.
-    if level >= 6 and not claim.frees:
+    if not claim.frees:
         grown = {name: source for name, source in changed.items() if name in known}
         _check_growth({name: _during(each, claim.new_times.get(name)) for name, each in grown.items()}, known, claim)
-    if level >= 6:
-        changed |= _with_overlaps({name: each for name, each in changed.items() if name in known}, known, claim)
+    changed |= _with_overlaps({name: each for name, each in changed.items() if name in known}, known, claim)
     changed |= shared
     values = {name: encode(source) for name, source in changed.items()}
-    return values | _room(known | changed, {**stored, **values}, oldest, claim)
+    return values | _room(known | changed, {**stored, **values}, oldest, claim.sources)
+
+
+def newer(copies: Mapping[str, bytes], stored: Mapping[str, bytes], oldest: int) -> dict[str, bytes]:
+    """The values to store, so that no source is older than its copy."""
+
+    def version(value: bytes | None) -> int:
+        return decode(value).fingerprint.version if value else 0
+
+    values = {name: value for name, value in copies.items() if version(value) > version(stored.get(name))}
+    merged = {**stored, **values}
+    return values and values | _room({name: decode(value) for name, value in merged.items()}, merged, oldest, values)
 
 
 def _remedy(may_be_old: bool) -> str:
@@ -161,7 +166,7 @@ def _check_upgrade(added: dict[str, Source], upgraded: int) -> None:
             raise Conflict(
                 f"the new source {name!r} has events from before the cluster's upgrade at {format_time(upgraded)}, "
                 "and earlier releases recorded no sources. If no version of the file was ever imported, pass "
-                "--id-salt NAME. If it was, and has at most grown since, pass --imported-before"
+                "--id-salt NAME. If one was, put only the rows that were never imported into a new file with a salt"
             )
 
 
@@ -199,7 +204,7 @@ def _meeting(ours: _Intervals, theirs: _Intervals) -> tuple[int, int] | None:
     return (int(ours[meeting[0], 2]), int(theirs[candidates[meeting[0]], 2])) if len(meeting) else None
 
 
-def _room(sources: dict[str, Source], values: dict[str, bytes], oldest: int, claim: Claim) -> dict[str, bytes]:
+def _room(sources: dict[str, Source], values: dict[str, bytes], oldest: int, kept: Container[str]) -> dict[str, bytes]:
     """The changes that keep within `STORED_BYTES`, beginning with the oldest events.
 
     A source whose events have all expired is forgotten. Any other keeps only one span for all advertisers, which can
@@ -209,7 +214,7 @@ def _room(sources: dict[str, Source], values: dict[str, bytes], oldest: int, cla
     for name in sorted(sources, key=lambda name: sources[name].last):
         if excess <= 0:
             break
-        if sources[name].last < oldest and name not in claim.sources:
+        if sources[name].last < oldest and name not in kept:
             changes[name] = b""
             excess -= len(name) + len(values[name])
         elif sources[name].spans:

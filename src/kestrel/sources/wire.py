@@ -1,5 +1,6 @@
 """What a loader and `/v1/sources` say to each other. Only a source's name is plain text; the rest is hashed."""
 
+from enum import IntEnum
 from typing import Annotated, Literal
 
 import numpy as np
@@ -21,14 +22,13 @@ TIME_BITS = 44
 """Enough for any event's time."""
 SPAN = np.dtype([("advertiser", "<u8"), ("first", "<u8"), ("last", "<u8")])
 """The hash of an advertiser, and the times of its first and last event."""
-KEY = np.dtype([("content", "<u8"), ("event", "<u8")])
-"""The hashes of an event's main fields, without and with its id."""
-KEYS_IN_LOOKUP = 65_536
-PLACES_IN_LOOKUP = 4096
+KEY = np.dtype([("id", "<u8"), ("time", "<i8"), ("campaign", "<u4"), ("user", "<u4"), ("amount", "<f4")])
+"""An event's time, the total of its summed fields, and hashes of the rest."""
+KEYS_IN_LOOKUP = 131_072
 LOOKUP_S = 600.0
+BEGUN_WITH_COPIES = "copied"
+"""Among the flags of a source that was begun at level 7."""
 
-Place = tuple[str, int]
-"""An advertiser and a minute."""
 Digest = Annotated[bytes, Meta(max_length=32)]
 Time = Annotated[int, Meta(ge=0, lt=2**TIME_BITS)]
 Count = Annotated[int, Meta(ge=1, lt=2**40)]
@@ -60,17 +60,28 @@ class Answer(Struct, frozen=True):
     oldest: int
     newest: int
     """The cluster now takes events from `oldest` to `newest`. The loader rejects others, so that they can be mended."""
-    partitions: Annotated[int, levels.Since(6)] = 0
-    """0 until they answer with `Barred` and `Matches`."""
-    unrecorded: Annotated[int, levels.Since(6)] = 0
+    partitions: int = 0
+    unrecorded: int = 0
     """Earlier events may have been imported by a release that recorded no sources."""
-    forgotten: Annotated[int, levels.Since(6)] = 0
+    forgotten: int = 0
     """Earlier events may belong to a source whose record was lost."""
-    cluster: Annotated[str, levels.Since(6)] = ""
+    cluster: str = ""
     """Its id. A restored cluster has another, and may lack the source."""
+    has_recovered: Annotated[bool, levels.Since(7)] = False
+    """Whether the other partitions had copies of their sources at the time of that loss, and have given them back."""
 
     def after(self, ms: int) -> "Answer":
         return replace(self, clock=self.clock + ms, oldest=self.oldest + ms, newest=self.newest + ms)
+
+
+class Gap(Struct, frozen=True):
+    """The minutes that a sum or view does not apply to."""
+
+    flag: str
+    """As it is declared."""
+    type: str
+    """Empty for a view."""
+    minutes: list[tuple[int, int]]
 
 
 class Barred(Struct, frozen=True):
@@ -78,29 +89,56 @@ class Barred(Struct, frozen=True):
 
     floor: int
     lost: list[tuple[int, int]]
+    position: Annotated[int, levels.Since(7)] = 0
+    """Of the end of its log."""
+    gaps: Annotated[list[Gap], levels.Since(7)] = []
 
 
-class Lookup(Struct, frozen=True, forbid_unknown_fields=True):
-    """Asks about the logged events that have made ids."""
+class Question(Struct, frozen=True, forbid_unknown_fields=True):
+    """Asks a partition whether it had these rows' ids, up to a position in its log."""
 
-    places: Annotated[list[tuple[str, Time]], Meta(min_length=1, max_length=PLACES_IN_LOOKUP)]
-    """Of one partition."""
+    partition: int
+    through: Annotated[int, Meta(ge=0, lt=2**53)]
+    advertisers: Annotated[list[str], Meta(max_length=KEYS_IN_LOOKUP)]
     keys: Annotated[bytes, Meta(min_length=1, max_length=KEYS_IN_LOOKUP * KEY.itemsize)]
-    salt: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""
-    """As it ends their ids. If it is empty, they may have any."""
+    summed: Annotated[list[str], Meta(max_length=256)] = []
 
     def __post_init__(self) -> None:
-        if len(self.keys) % KEY.itemsize:
-            raise ValueError(f"each key has {KEY.itemsize} bytes")
+        times = np.frombuffer(self.keys, KEY)["time"]
+        if times.min() < 0 or times.max() >= 2**TIME_BITS:
+            raise ValueError("a key's time is out of range")
 
 
-class Matches(Struct, frozen=True):
-    logged: bytes
-    """For each key, whether the log has that event."""
-    counts: bytes
-    """And in 32 bits, under how many ids it has that content."""
-    has_made_ids: bool
-    """Whether it has any such event for these advertisers in these minutes."""
+class Verdict(IntEnum):
+    """How a row compares with the first event that has its id."""
+
+    NEW = 0
+    SAME = 1
+    ALIKE = 2
+    """Only its time or user differs."""
+    OTHER = 3
+    """Its campaign or amount differs."""
+
+
+class Verdicts(Struct, frozen=True):
+    rows: bytes
+    """A `Verdict` for each key."""
+
+
+_Short = Annotated[str, Meta(max_length=64)]
+
+
+class Reading(Struct, frozen=True, forbid_unknown_fields=True):
+    """How the times of a file with ids are read. The partition of its first event remembers that."""
+
+    partition: int
+    file: Digest
+    """Of its first row."""
+    ways: Annotated[dict[_Short, _Short], Meta(max_length=4)]
+    """Its time flags, and the time that they give one row."""
+    first: Time
+    last: Time
+    replaces: bool = False
 
 
 class Source(Struct, frozen=True, forbid_unknown_fields=True):
@@ -130,14 +168,17 @@ class Claim(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
 
     sources: Annotated[dict[str, Source], Meta(max_length=SOURCES_IN_COMMAND)]
     imported_before: bool = False
-    apart_from: Annotated[list[str], levels.Since(6)] = []
+    """Not heeded: no record shows which rows of such a file count already."""
+    apart_from: list[str] = []
     """Sources that hold other events than these, although these may have grown into their time."""
-    new_times: Annotated[dict[str, tuple[Time, Time]], levels.Since(6)] = {}
+    new_times: dict[str, tuple[Time, Time]] = {}
     """By source, the first and last time of the rows that this claim takes. Without them, those may have any."""
-    run: Annotated[Digest, levels.Since(6)] = b""
+    run: Digest = b""
     """Random, for each import."""
-    frees: Annotated[bool, levels.Since(6)] = False
+    frees: bool = False
     """It gives back new rows that the cluster has rejected. Only the `sole_run` knows that they were never saved."""
+    homes: Annotated[dict[str, list[int]], levels.Since(7)] = {}
+    """By source, the partitions of its rows. Without them, those may be any."""
 
 
 def check_name(name: str) -> str:

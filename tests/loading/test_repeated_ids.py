@@ -1,0 +1,116 @@
+"""An import says which of its rows will not count, or would count twice, or miss a sum."""
+
+import json
+import random
+import time
+
+import numpy as np
+import pytest
+
+from kestrel.cli.main import main
+from kestrel.errors import Conflict
+from kestrel.sources import stored
+from kestrel.sources.keys import verdicts
+from kestrel.sources.wire import KEY, Reading, Verdict
+from tests.cluster import event
+from tests.loading.test_sources import Importer, load  # noqa: F401
+
+# ruff: noqa: F811
+
+HEADER = "id,type,advertiser,campaign,time,user,price\n"
+
+
+def run(load, rows, *flags):
+    """Each row is an id, campaign, time, user and price. Returns the exit status, the summary and the messages."""
+    lines = [f"{id},click,{load.name},{','.join(map(str, rest))}\n" for id, *rest in rows]
+    status = main(["import", load.write(lines, header=HEADER), "--json", *flags])
+    out, err = load._capsys.readouterr()
+    return status, json.loads(out or "{}"), err
+
+
+def outcome(*arguments):
+    status, summary, _ = run(*arguments)
+    return status, summary["duplicates"], summary["differing"]
+
+
+@pytest.mark.parametrize("age_ms", [0, 400_000])
+def test_a_row_with_an_earlier_events_id_is_a_duplicate_and_fails_if_it_differs(load, age_ms):
+    at = load.minute - age_ms
+    assert load.cluster.send([event("0", load.name, "c", type="click", time=at + 250, user="u")]).status in (200, 202)
+    rows = [(0, "c", at, "", ""), (1, "c", at, "u", ""), (2, "c", at, "u", ""), (2, "c", at + 9000, "u", "")]
+    assert outcome(load, rows) == (0, 2, 0)
+    assert outcome(load, rows) == (0, 4, 0)
+    others = [(0, "d", at, "", ""), (1, "c", at, "v", ""), (2, "c", at - 60_000, "u", ""), (3, "d", at, "", "")]
+    for duplicates in 3, 4:
+        assert outcome(load, others) == (1, duplicates, 3)
+    rejects = (load.folder / "log.csv.rejects.ndjson").read_text().splitlines()
+    assert [json.loads(each)["line"] for each in rejects] == [2, 3, 4] and load.clicks == 4
+
+
+def test_rows_of_one_run_are_compared_without_a_cluster(read):
+    rows = [("c", 0, "u"), ("c", 5, ""), ("d", 9, "u"), ("d", 3600, "v"), ("d", 3601, "w")]
+    result = read(HEADER + "".join(f"e,click,a,{c},{1_799_064_000 + s}000,{user},\n" for c, s, user in rows))
+    assert (result.status, [*result.rejects]) == (1, [4]) and "3 duplicates" in result.message
+
+
+def test_another_time_or_user_makes_another_event_in_another_file(load):
+    files = [load.write([f"1,click,a,c,{load.minute},{user},\n"], f"{user}.csv", HEADER) for user in "uv"]
+    assert main(["import", *files, "--dry-run"]) == 1
+    assert json.loads((load.folder / "u.csv.rejects.ndjson").read_text())["file"] == "v.csv"
+
+
+def test_the_original_is_the_first_logged_event_within_the_window():
+    def keys(count):
+        return np.array([(draw(5), 60_000 * (100 + draw(30)), draw(2), 0, 0) for _ in range(count)], KEY)
+
+    def plainly(row, logged):
+        near = [each for each in logged if each["id"] == row["id"] and abs(each["time"] - row["time"]) <= 180_000]
+        if not near or near[0]["campaign"] != row["campaign"]:
+            return Verdict.OTHER if near else Verdict.NEW
+        return Verdict.SAME if near[0]["time"] == row["time"] else Verdict.ALIKE
+
+    draw = random.Random(1).randrange
+    for count in range(60):
+        asked, logged = keys(20), keys(count)
+        assert verdicts(asked, logged, 3).tolist() == [plainly(row, logged) for row in asked]
+
+
+def test_a_file_is_refused_if_its_times_are_read_in_another_way(load):
+    rows = [(n, "c", time.strftime("%F %T", time.gmtime(load.minute // 1000 - n)), "", "") for n in range(3)]
+    assert run(load, rows, "--tz=-09:00")[1]["rejected"] == 3, "an import of which nothing counts binds no later one"
+    assert outcome(load, rows, "--tz=UTC") == (0, 0, 0)
+    for flags in ["--tz=+00:07"], ["--tz=UTC", "--shift=1m"]:
+        status, _, error = run(load, rows, *flags)
+        assert status and "was imported with --" in error and load.clicks == 3
+    assert outcome(load, rows, "--tz=UTC", "--time-format=%F %T") == (0, 3, 0)
+    assert outcome(load, rows, "--tz=+00:07", "--count-again") == (0, 0, 0) and load.clicks == 6
+
+
+def test_a_partition_remembers_its_latest_files(monkeypatch):
+    def note(file, zone):
+        values.update(stored.noted(Reading(0, file, {"--tz": zone}, 0, 0), True, values))
+        for name in [name for name, value in values.items() if not value]:
+            del values[name]
+
+    monkeypatch.setattr(stored, "FILES_IN_PARTITION", 2)
+    values = {"a source": b"?"}
+    for file in b"a", b"b", b"c":
+        note(file, "UTC")
+    with pytest.raises(Conflict, match="--tz UTC"):
+        note(b"b", "+01:00")
+    note(b"a", "+01:00")
+    assert len(values) == 3 and "a source" in values
+
+
+def test_an_import_names_the_sums_that_miss_its_minutes_and_fails_on_a_mended_amount(
+    start_cluster, tmp_path, monkeypatch, capsys
+):
+    load = Importer(cluster := start_cluster("--partitions", "2"), tmp_path, monkeypatch, capsys)
+    assert cluster.cli("replay", "--sum=click=price", "--sum=impression=price", "--from=1h", "--yes").returncode == 0
+    recent, old = (1, "c", load.minute - 1_800_000, "", "3"), (2, "c", load.minute - 7_200_000, "", "2.50")
+    assert run(load, [recent])[1]["uncovered"] == []
+    status, summary, said = run(load, [recent, old])
+    assert (status, summary["uncovered"]) == (0, ["--sum click=price"])
+    assert cluster.cli(*said.split("run: kestrel ")[1].splitlines()[0].split(), "--yes").returncode == 0
+    assert run(load, [recent, old], "--no-wait")[1]["uncovered"] == []
+    assert outcome(load, [(*recent[:4], "3000"), (*old[:4], "2.5")]) == (1, 2, 1)
