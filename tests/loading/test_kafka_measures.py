@@ -1,4 +1,4 @@
-"""A consumer's flags drop no key that a sum reads."""
+"""A consumer stops rather than drop a key that a sum reads."""
 
 import subprocess
 
@@ -18,6 +18,9 @@ def test_a_price_that_is_part_of_the_id_reaches_its_sum(start_cluster, brokers, 
     wait_until(lambda: all(ok(cluster.get("/v1/measured-fields", node=n))["sums"] for n in range(3)), "the sum")
     brokers.produce([event("e", type="click", time=minute, price=2.5)])
     flags = "--brokers", brokers.address, "--topic", "events", "--group", "g", "--map", "id=id+price"
+    command = [*KESTREL, "consume", "--dir", str(cluster.dir), *flags, "--drop-unmapped"]
+    stopped = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    assert stopped.returncode == 1 and "pass --amount price" in stopped.stderr and not clicks()
     with subprocess.Popen([*KESTREL, "consume", "--dir", str(cluster.dir), *flags], cwd=tmp_path) as consumer:
         try:
             assert wait_until(clicks, "the click") == "2.500000"
