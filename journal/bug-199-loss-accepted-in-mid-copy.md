@@ -1,5 +1,7 @@
 # Bug 199: a loss was accepted while its file was being put back
 
+**The search for partial copies has since been deleted.** See [giving-up-deletes-nothing.md](giving-up-deletes-nothing.md).
+
 ## Who found it
 
 A model that tested the fixes of the clients and of `cluster wait`.

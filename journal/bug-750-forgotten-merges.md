@@ -42,10 +42,42 @@ The first left four cases. Three had one cause: a merged file didn't say where i
 
 **Test.** The first case is in `test_forgotten_merges.py`, and the others in `test_carving.py`. None of the four was run on real processes.
 
-**What remains.** The files stay absent, and status names them as before, in these cases:
+**What remained.** No count was right once a merge had dropped expired records, and the argument from the origin failed for scattered archives, for records
+on several nodes and after a second loss. An archive of the same share, minutes and positions that had been given up also stopped the search.
 
-- A merge dropped expired records, and the archive was scattered over several periods, or its group's records are on several nodes, or another loss came between, or no record is clearly its own.
-- An archive of the same share, minutes and positions has been given up.
-- The last three cases above, if the merge was made below level 6.
+## The third fix
 
-`tests/known_bugs/test_750_scattered_archive_with_expired_records.py` shows the first, and `test_750_merge_before_the_upgrade_is_finished.py` the last, for expired records.
+The plan was a footer that lists a merge's outputs, and each input's name and kept rows. On paper it fails for a chain: if A is merged into X, and X into Y, then Y names only X,
+and X is deleted. Each footer would have to carry all its ancestors, which is 2,880 for a day of steps. Outputs are also not known in advance once merges are bounded in memory.
+
+So the count is made right instead, which needs no proof of descent:
+
+| Case | Now |
+|---|---|
+| An archive lies across the floor | Merges drop only whole days, so an archive of one day loses nothing. The manual already allowed records to outlast retention by a day. |
+| An archive spans several days | The record that publishes it gives the rows and last minute of each day, and the timeline keeps those. The search owes only the unexpired days. Without those numbers, a merge drops only whole periods of 8 days. |
+| An overlapping archive was given up | It is sought together with the lost ones, and [listed again](giving-up-deletes-nothing.md). Failing that, only merges that were planned after it was given up are searched. |
+
+**What failed.** The numbers were first a field of `FileRef`. Checkpoints pack those without trimming, so release 0.6.0 could not have read them.
+The first version also dropped only whole periods, which needed numbers only for scattered archives. An existing test objected: a quiet cluster with a short retention would have kept addresses for 8 days more.
+
+**Cost.** A merge keeps expired records for up to a day, as an unmerged file does. `test_expired_records_are_not_carried_into_merged_files` demanded the minute, and now demands the day.
+A new archive of several days has its times read once more. A partition lists a few dozen of those.
+
+**Test.** Five more in `tests/slowpath/test_carving.py`, and one in `tests/simulator/fleet/test_given_up.py`. None ran on real processes.
+
+## What no program can tell apart
+
+These concern files of earlier releases, or from before `finish-upgrade`. A lost archive had three records, and `salvage/` has a merged file with one, the newest.
+
+| The evidence lacks | One history | The other |
+|---|---|---|
+| An origin (level 5 and below) | The merge took the lost archive, and dropped two expired records. | The file is an unpublished merge of two of the lost archive's three parts. The third part's record has not expired. |
+| A scattered archive's rows by day (level 6) | Two records had expired, and the merge wrote one file. | One had expired. The merge wrote two files, and the other one was on a disk that is gone. |
+
+`test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_missing_one` builds both pairs. The log's rows, minutes and positions are equal, and the merged files are equal byte for byte.
+Publishing would be right in one history, and would silently lose a saved event in the other. So the archive stays absent, and status names it.
+The other old cases have the same shape, though no test builds them: a count that falls short, and nothing that says whether expiry or a missing file is the cause.
+Likewise, a merge from before an overlapping archive was given up can hold either archive's records, unless the count for both together is right.
+
+One smaller case is open: [bug 1240](bug-1240-part-of-the-floors-day.md).

@@ -12,4 +12,4 @@
 
 **Cost.** One more connection attempt for each holder that is down. A frozen node whose queue of 4,096 connections has filled counts as down, as one that is cut off does.
 
-**Test.** `tests/storage/test_frozen_holder.py`
+**Test.** `tests/storage/test_frozen_holder.py`, which went with this check once [giving up deleted nothing](giving-up-deletes-nothing.md).

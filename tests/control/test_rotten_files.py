@@ -54,8 +54,7 @@ def test_a_lost_archive_that_is_put_back_is_used(start_cluster, how):
     wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
 
 
-@pytest.mark.parametrize("then", ["finished", "deleted"])
-def test_a_loss_is_not_accepted_while_a_copy_has_paused(start_cluster, then):
+def test_a_copy_that_had_paused_while_its_file_was_given_up_is_listed_again(start_cluster):
     cluster = start_cluster("--partitions", "1")
     start = save_old_events(cluster, 3)
     settles(cluster)
@@ -65,14 +64,10 @@ def test_a_loss_is_not_accepted_while_a_copy_has_paused(start_cluster, then):
     wait_until(lambda: f"no copy of {name}" in problems(cluster), "status to name the file", 120)
     (part := target.with_name(f"{target.name}.damaged")).write_bytes(data[: len(data) // 2])
     os.utime(part, (time.time() - 12,) * 2)
-    refused = cluster.cli("cluster", "accept-loss", name)
-    assert refused.returncode == 1 and part.name in refused.stderr
-    if then == "finished":
-        part.write_bytes(data)
-        wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
-    else:
-        part.unlink()
-        assert cluster.cli("cluster", "accept-loss", name).returncode == 0
+    assert cluster.cli("cluster", "accept-loss", name).returncode == 0
+    part.write_bytes(data)
+    wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
+    assert cluster.post("/v1/audit", {"from": start, "to": start + 3_600_000}).json()["ok"]
 
 
 def test_the_wait_ends_only_once_rotten_logs_are_replaced(start_cluster):

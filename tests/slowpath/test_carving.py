@@ -1,13 +1,20 @@
 """A lost archive is written again from a merged one only if that has all its records, and it gets no others."""
 
+from unittest.mock import patch
+
 import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
-from kestrel.settings import END_OF_TIME
+from kestrel.archive.index import index_name
+from kestrel.archive.sharing import ARCHIVE_PERIOD
+from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.slowpath import compaction
 from kestrel.slowpath.carving import Search, carve
 from kestrel.slowpath.compaction import Job, compact
+from kestrel.slowpath.salvaging import _search_for
 from kestrel.storage.salvage import salvage
+from kestrel.timeline.records import AcceptLoss, Missing
 from tests.slowpath.world import MIDNIGHT, World, event
 
 
@@ -63,7 +70,8 @@ def archives_of(world, *steps):
 
 def forgotten_merge(world, archives, start=0, position=None):
     position = max(file.version for file in archives) if position is None else position
-    merged = compact(world.store, Job(tuple(archives), start, END_OF_TIME, position=position)).added[0]
+    with patch.object(compaction, "END_OF_TIME", start or END_OF_TIME):  # As release 0.6.0 wrote the origin.
+        merged = compact(world.store, Job(tuple(archives), start, END_OF_TIME, position=position)).added[0]
     salvage(world.store, 0, 1, [merged.name])
     return merged
 
@@ -117,3 +125,102 @@ def test_an_origin_tells_apart_the_records_of_shares_that_overlap(tmp_path, monk
     assert not ids(world, Search([lost], needs_origin=True))
     forgotten_merge(world, [lost], position=third.version)
     assert ids(world, Search([lost], needs_origin=True)) == ["a", "d"]
+
+
+def merge_and_forget(world, archives):
+    """As a leader would plan it now. The log never hears of it."""
+    timeline, indexes = world.timeline, {index_name(file.name): file for file in archives}
+    job = replace(compaction._with_indexes(replace(timeline, files=indexes), archives), files=tuple(archives))
+    rewrite = compact(world.store, job)
+    timeline.rows_by_day |= rewrite.rows_by_day  # For the next forgotten merge.
+    merged = [file for file in rewrite.added if file.kind == "archive"]
+    salvage(world.store, 0, 1, [file.name for file in merged])
+    return merged
+
+
+def delete_salvaged(world, *files):
+    for file in files:
+        (world.store.root.parent / "salvage" / file.name).unlink()
+
+
+@pytest.mark.parametrize("expiry", ["before the merge", "between two merges", "after the merges"])
+def test_a_scattered_archive_comes_back_without_its_expired_days(tmp_path, expiry):
+    world, first = World(tmp_path / "files"), (MIDNIGHT // ARCHIVE_PERIOD - 4) * ARCHIVE_PERIOD - MIDNIGHT
+    day = first + ARCHIVE_PERIOD + DAY_MINUTES
+    events = {"gone": first, "gone too": day - 1, "expired": day, "a": day + 100}
+    lost, other = archives_of(world, events | {"b": first + 2 * ARCHIVE_PERIOD}, {"listed": events["a"]})
+    floor = MIDNIGHT + day + 50
+    world.timeline.floor = floor if expiry == "before the merge" else 0
+    *expired, boundary, newest = merge_and_forget(world, [lost])
+    world.timeline.floor = floor if expiry != "after the merges" else 0
+    (again,) = merge_and_forget(world, [boundary, other])
+    world.timeline.floor = floor
+    delete_salvaged(world, *expired, boundary)
+
+    search = _search_for(world.timeline, [lost], [])
+    assert ids(world, search) == ["a", "b", "expired"]
+    for file in again, newest:
+        delete_salvaged(world, file)
+        assert not ids(world, search), "an unexpired day is missing"
+        salvage(world.store, 0, 1, [file.name])
+
+
+def test_so_does_an_archive_that_quiet_days_share(tmp_path):
+    world, first = World(tmp_path / "files"), (MIDNIGHT // ARCHIVE_PERIOD - 1) * ARCHIVE_PERIOD - MIDNIGHT
+    days = archives_of(world, {"gone": first}, {"a": first + DAY_MINUTES + 10}, {"b": first + 2 * DAY_MINUTES})
+    world.publish(rewrite := compact(world.store, compaction._with_indexes(world.timeline, days)))
+    world.timeline.floor = MIDNIGHT + first + DAY_MINUTES + 10
+    assert [file.rows for file in merge_and_forget(world, rewrite.added[:1])] == [2]
+    assert ids(world, _search_for(world.timeline, rewrite.added[:1], [])) == ["a", "b"]
+
+
+def test_archives_that_lie_across_the_floor_come_back_from_several_nodes(tmp_path):
+    world = World(tmp_path / "files")
+    first, second, third = archives_of(world, {"expired": -30, "a": -19}, {"b": -19}, {"c": -19})
+    lost = [compact(world.store, Job((first, third), 0, END_OF_TIME)).added[0], second]
+    world.timeline.floor = MIDNIGHT - 19
+    search = replace(_search_for(world.timeline, lost, []), others=[], in_part=True)
+    (here,) = merge_and_forget(world, lost[:1])
+    search = replace(search, found=[file for file in carve(world.store, search).files if file.kind == "archive"])
+    delete_salvaged(world, here)
+    merge_and_forget(world, lost[1:])
+    assert search.owed == 1 and ids(world, search) == ["b"]
+
+
+def test_only_a_later_merge_tells_an_archives_records_from_those_of_one_that_was_given_up(tmp_path):
+    world = World(tmp_path / "files")
+    first, given_up, third = archives_of(world, {"a": -20}, {"x": -20, "y": -20}, {"b": -20})
+    world.publish(rewrite := compact(world.store, compaction._with_indexes(world.timeline, [first, third])))
+    lost = rewrite.added[0]
+    merge_and_forget(world, [given_up])
+    world.publish(Missing((given_up.name,)))
+    world.publish(AcceptLoss((given_up.name,), ()))
+    assert not ids(world, _search_for(world.timeline, [lost], []))
+    merge_and_forget(world, [lost])
+    assert ids(world, _search_for(world.timeline, [lost], [])) == ["a", "b"]
+    assert ids(world, _search_for(world.timeline, [lost, given_up], [])) == ["a", "b", "x", "y"]
+
+
+@pytest.mark.parametrize("is_scattered", [False, True], ids=["no origin", "no rows by day"])
+def test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_missing_one(tmp_path, is_scattered):
+    """In one history the middle record has expired. In the other it is needed, and its file was not found."""
+
+    def evidence(folder, middle):
+        world = World(tmp_path / folder / "files")
+        world.timeline.level = 6
+        steps = [{"oldest": -3 * step}, {"middle": middle}, {"kept": -step}]
+        archives = archives_of(world, *([steps[0] | steps[1] | steps[2]] if is_scattered else steps))
+        if is_scattered:
+            (lost,) = archives
+            found = compact(world.store, Job((lost,), start, END_OF_TIME, position=lost.version)).added[-2]
+        else:  # It is either what the lost archive was merged into, or an unpublished merge of two of its parts.
+            lost = compact(world.store, Job(tuple(archives), 0, END_OF_TIME)).added[0]
+            inputs = (lost,) if MIDNIGHT + middle < start else (archives[0], archives[2])
+            found = compact(world.store, Job(inputs, start, END_OF_TIME)).added[0]
+        salvage(world.store, 0, 1, [found.name])
+        assert not ids(world, Search([lost], start=start))
+        return lost.rows, lost.start, lost.end, lost.first, lost.last, world.store.path(found.name).read_bytes()
+
+    step = ARCHIVE_PERIOD if is_scattered else 10
+    start = MIDNIGHT - 2 * step
+    assert evidence("expired", -2 * step - 1) == evidence("missing", -2 * step)

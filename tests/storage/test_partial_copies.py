@@ -1,27 +1,20 @@
 """Files that are not whole, or not published, may yet be needed."""
 
 import os
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel.errors import Conflict, Unconfirmed
-from kestrel.files import garbage, unfinished
+from kestrel.files import garbage, sightings
 from kestrel.log.route import Loss
-from kestrel.storage.store import Unfetchable
+from kestrel.timeline.records import AcceptLoss, Missing
 from tests.storage import test_files
+from tests.storage.rig import TODAY
 from tests.storage.test_files import rounds, told
+from tests.storage.waiting import until
 
 rig = test_files.rig
-
-
-async def lose(rig):
-    ref = await rig.publish(rig.write())
-    await told(rig, "abc", ref)
-    data = rig.path("a", ref).read_bytes()
-    for name in "abc":
-        rig.path(name, ref).unlink()
-    return ref, data
 
 
 def leave(path, data):
@@ -29,48 +22,55 @@ def leave(path, data):
     os.utime(path, (0, 0))
 
 
-@pytest.mark.parametrize("node", "ab")
-@pytest.mark.parametrize("form", ["{}", "{}.damaged", ".{}.Ab12Cd"])
-async def test_a_file_is_not_lost_while_a_node_has_a_part_of_it(rig, node, form):
-    ref, data = await lose(rig)
-    path = rig.path(node, ref)
-    leave(path.with_name(form.format(path.name)), data[:400])
-    with pytest.raises(Conflict, match=f"{node} has 400 of its 1,000 bytes in {path.parent}/.*delete"):
-        await rig.nodes["a"].files.search([ref])
+async def give_up(rig, kind="archive"):
+    ref = await rig.publish(rig.write(kind, day=TODAY - 1))
+    await told(rig, "abc", ref)
+    data = rig.path("a", ref).read_bytes()
+    assert await rig.propose(Missing((ref.name,))) and await rig.propose(AcceptLoss((ref.name,), ()))
+    await told(rig, "abc", ref, held=False)
+    for name in "abc":
+        rig.path(name, ref).unlink()
+    return rig.timeline.given_up()[ref.name], data
 
 
-@pytest.mark.parametrize("form", [".rsync-partial/{}", "../../incoming/0/{}", "{}.8f3a2b1c.partial"])
-async def test_a_part_is_found_anywhere_in_a_nodes_folder(rig, form):
-    ref, data = await lose(rig)
-    path = (rig.path("b", ref).parent / form.format(rig.path("b", ref).name)).resolve()
-    path.parent.mkdir(parents=True, exist_ok=True)
+@pytest.mark.parametrize("kind", ["archive", "block"])
+@pytest.mark.parametrize("form", ["{}", "{}.damaged", ".{}.Ab12Cd", "rsync-partial/{}", "{}.8f3a2b1c.partial"])
+async def test_no_part_of_a_file_that_was_given_up_is_deleted(rig, kind, form):
+    ref, data = await give_up(rig, kind)
+    path = rig.path("b", ref).parent / form.format(rig.path("b", ref).name)
+    path.parent.mkdir(exist_ok=True)
     leave(path, data[:400])
-    with pytest.raises(Conflict, match=f"back: b has 400 of its 1,000 bytes in {path}. Finish"):
-        await rig.nodes["a"].files.search([ref])
+    await rounds(rig, "b", garbage.WRITER_ROUNDS + 1)
+    assert path.exists()
 
 
-async def test_a_node_that_was_silent_at_first_is_asked_again(rig, monkeypatch):
-    ref, data = await lose(rig)
-    leave(rig.path("b", ref), data[:400])
-    call, silent = rig.nodes["a"].network.call, {"b"}
+@pytest.mark.parametrize("node", "abg")
+async def test_a_copy_that_had_paused_is_found_once_it_is_whole(rig, node):
+    ref, data = await give_up(rig)
+    leader, path = rig.nodes["a"].files, rig.path(node, ref)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("wb", buffering=0) as copy:
+        copy.write(data[:400])
+        os.utime(path, (0, 0))
+        await rounds(rig, node, 1)
+        assert not await leader.find_given_up(ref)
+        await until(lambda: not path.exists())  # It is set aside as damaged, and grows under that name.
+        copy.write(data[400:])
+    await rounds(rig, node, 1)
+    assert await leader.find_given_up(ref) and "a" in rig.copies(ref)
 
-    async def after_a_pause(node, request, *others, **options):
-        if isinstance(request, unfinished.AskUnfinished) and node in silent:
-            raise Unconfirmed(f"{silent.pop()} is silent")
-        return await call(node, request, *others, **options)
 
-    monkeypatch.setattr(rig.nodes["a"].network, "call", after_a_pause)
-    with pytest.raises(Conflict, match="b has 400"):
-        await rig.nodes["a"].files.search([ref])
-
-
-@pytest.mark.parametrize("suffix, size", [(".damaged", 1000), (".part", 400)])
-async def test_a_rotten_copy_or_a_nodes_own_download_holds_up_no_loss(rig, suffix, size):
-    ref, _ = await lose(rig)
-    leave(rig.path("b", replace(ref, name=ref.name + suffix)), bytes(size))
-    with pytest.raises(Unfetchable) as caught:
-        await rig.nodes["a"].files.search([ref])
-    assert caught.type is Unfetchable
+async def test_an_object_that_is_damaged_is_read_again_only_once_it_has_changed(rig, s3, monkeypatch):
+    monkeypatch.setattr(sightings, "ASK_BUCKET_S", 0)
+    ref, data = await give_up(rig)
+    leader, ref = rig.nodes["a"].files, replace(ref, bucket=s3.url)
+    assert not await leader.find_given_up(ref)
+    s3.put(f"history/{ref.name}", bytes(len(data)))
+    with patch.object(leader.transfers, "download", wraps=leader.transfers.download) as download:
+        assert not await leader.find_given_up(ref) and not await leader.find_given_up(ref)
+    assert download.call_count == 1
+    s3.put(f"history/{ref.name}", data)
+    assert await leader.find_given_up(ref) and rig.copies(ref) == "a"
 
 
 async def test_a_file_that_was_salvaged_before_its_record_stays_in_place(rig):
@@ -82,17 +82,3 @@ async def test_a_file_that_was_salvaged_before_its_record_stays_in_place(rig):
     await rig.publish(ref)
     await rounds(rig, "abc", garbage.WRITER_ROUNDS)
     assert rig.copies(ref) == "abc"
-
-
-async def test_a_frozen_holder_is_named_since_it_may_have_the_file(rig, monkeypatch):
-    ref, _ = await lose(rig)
-    call = rig.nodes["a"].network.call
-
-    async def unless_frozen(node, *others, **options):
-        if node == "b":
-            raise Unconfirmed("it is silent")
-        return await call(node, *others, **options)
-
-    monkeypatch.setattr(rig.nodes["a"].network, "call", unless_frozen)
-    with pytest.raises(Conflict, match="may not be lost: node b is connected"):
-        await rig.nodes["a"].files.search([ref])

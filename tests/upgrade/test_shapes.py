@@ -20,8 +20,11 @@ from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Expire, Level, Record, decode_record, encode_record, readable
 from kestrel.timeline.timeline import Timeline
 
-RETIRED_TOPICS = {"SearchIds", "FindCampaigns", "FindMatches"}
-"""The previous release sends the first two only below level 6. Without the last, its import stops before it sends."""
+RETIRED_TOPICS = {"SearchIds", "FindCampaigns", "FindMatches", "AskUnfinished"}
+"""The previous release sends the first two only below level 6. Without the third, its import stops before it sends.
+
+It takes a node without the last for one that has no partial copy.
+"""
 CHANGED_STRUCTS = {
     "ReadPage": "It lost `as_marks`, which was true only below level 6.",
 }

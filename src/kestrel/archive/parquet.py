@@ -100,7 +100,7 @@ class Origin(Struct, frozen=True, gc=False):
     position: int
     """The merge took whole archives that the log listed at this position."""
     start: int
-    """It kept all their records from this minute on."""
+    """If below `END_OF_TIME`: it dropped their records before this minute, and wrote one file for each period."""
     share: Share | None
 
 

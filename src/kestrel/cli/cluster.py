@@ -68,7 +68,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     trust.add_argument("--all", action="store_true", help="every partition that is unavailable")
     trust.add_argument("--accept-loss", action="store_true", help="confirm that saved events may be lost")
     trust.add_argument("--timeout", default="1m", metavar="TIME", help="give up waiting for a leader (default 1m)")
-    accept = actions.add_parser("accept-loss", help="give up files of which no copy is left; this can't be undone")
+    accept = actions.add_parser("accept-loss", help="stop waiting for files of which no copy is left")
     accept.add_argument("files", nargs="+", metavar="FILE", help="as `kestrel status` names it")
     confirm = actions.add_parser("confirm", help="after a restore or a loss: all is back, so invoices may be issued")
     confirm.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting for replays (default 24h)")

@@ -8,7 +8,8 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from kestrel.changes.emptied import days_at_risk, write_emptied
+from kestrel.archive.emptied import write_emptied
+from kestrel.changes.emptied import days_at_risk
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs import host, orders, staging

@@ -17,8 +17,7 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.cluster.reports import Offload, Shortfall
-from kestrel.errors import Conflict, KestrelError, NotLeader, Overloaded, Unavailable
-from kestrel.files import unfinished
+from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.files.borrowing import Borrowing
 from kestrel.files.enrolment import Enrol
 from kestrel.files.garbage import AskNeed, Collector, Verdicts
@@ -68,7 +67,6 @@ class Files:
         self._receiving: set[str] = set()
         self._listing = asyncio.Lock()
         self._tidying: dict[int, asyncio.Task[None]] = {}
-        unfinished.install(node.network, self._copies)
         node.network.handle(AskNeed, self._answer_need)
         node.network.handle(Enrol, self._enrol)
         node.network.handle(TakeCensus, self._take_census)
@@ -119,32 +117,30 @@ class Files:
         return b"".join(chunks)
 
     async def search(self, refs: Iterable[FileRef]) -> None:
-        """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back.
-
-        Raises `Conflict` if it finds only a part of one.
-        """
+        """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back."""
         for ref in refs:
             if not (replicator := self.replicators.get(partition_of_file(ref.name))):
                 raise Unavailable(f"the leader has yet to look for {ref.name}; try again")
-            # They come first, or a copy that is finished meanwhile would be seen neither in part nor whole.
-            nodes = {*ref.holders, *replicator.finders(ref)}
-            parts = await unfinished.describe(self._node.network, nodes, ref)
             try:
-                await self._search(ref, replicator)
-            except Unfetchable as error:
-                # A node that was silent at first may have answered the search.
-                if parts := parts or await unfinished.describe(self._node.network, nodes, ref):
-                    advice = "Finish that copy; or, to give the file up, delete it and try again"
-                    raise Conflict(f"{ref.name} may be on its way back: {parts}. {advice}") from error
+                await self.fetch([ref])
+            except Withheld:
                 raise
+            except Unfetchable:
+                await self.transfers.download(replace(ref, holders=replicator.finders(ref), bucket=""), Urgency.NOW)
 
-    async def _search(self, ref: FileRef, replicator: FileReplicator) -> None:
-        try:
-            await self.fetch([ref])
-        except Withheld:
-            raise
-        except Unfetchable:
-            await self.transfers.download(replace(ref, holders=replicator.finders(ref), bucket=""), Urgency.NOW)
+    async def find_given_up(self, ref: FileRef) -> bool:
+        """For its leader. Whether a node or the bucket has a sound copy after all. If so, this node has one too."""
+        if not (replicator := self.replicators.get(partition_of_file(ref.name))):
+            return False
+        for source in await replicator.sightings.take(ref):
+            try:
+                if not await self.holdings.check(ref, Urgency.REPAIR):
+                    await self.transfers.download(source, Urgency.REPAIR)
+                return True
+            except Unfetchable as error:
+                replicator.sightings.failed(source)
+                log.debug("%s is not back: %s", ref.name, error)
+        return False
 
     async def replace(self, error: UnreadableFile) -> None:
         """A reader could not read the local copy. Puts a verified one in its place, or raises the error again."""

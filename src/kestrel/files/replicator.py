@@ -29,6 +29,7 @@ from kestrel.files.host import Host
 from kestrel.files.objects import Objects
 from kestrel.files.ownership import Ownership
 from kestrel.files.rereading import ANSWER_S, Reread
+from kestrel.files.sightings import Sightings
 from kestrel.files.slices import in_slices
 from kestrel.files.strays import expired_until
 from kestrel.files.targets import Targets
@@ -107,6 +108,7 @@ class FileReplicator:
         """The latest census's, and when it began."""
         self._finders: dict[str, set[str]] = {}
         """For each lost file, the nodes that have asked whether they need their copy."""
+        self.sightings = Sightings()
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
         pace = partial(node.files.transfers.pace, Urgency.REPAIR)
         self._former = node.config.moved_from and f"{node.config.moved_from}/{node.view.cluster.id}"
@@ -173,6 +175,7 @@ class FileReplicator:
             self._finders.setdefault(name, set()).add(holder)
         runs = {run.file.name for run in (*self._partition.timeline.runs, *self._partition.timeline.spread.runs)}
         last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}
+        last_traces |= self.sightings.keep(self._partition.timeline, holder, names)
         for name in (name for name in names if name not in runs and name not in last_traces):
             if ref := files.get(name):
                 if holder not in (*ref.holders, *self._targets.of(ref)) and name not in self.objects.lost:

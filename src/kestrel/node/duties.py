@@ -19,7 +19,7 @@ from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
 from kestrel.node import upgrading
 from kestrel.partition.screen import run_job
-from kestrel.slowpath import salvaging
+from kestrel.slowpath import relisting, salvaging
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
@@ -58,6 +58,7 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, ENFORCING, follow_rules, 0.1))
             tasks.create_task(_repeat(node, partition, "compaction", compact_once, 2.0))
             tasks.create_task(_repeat(node, partition, "making up for lost files", backfill, 1.0))
+            tasks.create_task(_repeat(node, partition, relisting.DUTY, relisting.Relister().work, 2.0))
             tasks.create_task(_repeat(node, partition, "changing settings", follow_settings, 0.5))
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))

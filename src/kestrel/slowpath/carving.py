@@ -2,11 +2,13 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
+from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.archive.parquet import Group, groups_of, origin_of
 from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.series import Integers
@@ -14,11 +16,12 @@ from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.routing import are_in_share
 from kestrel.counting.text import Mask
 from kestrel.errors import Damaged
-from kestrel.settings import MINUTE_MS
+from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.slowpath.compaction import in_rewrites, rewrite_records
+from kestrel.slowpath.days import spans_days
 from kestrel.storage.salvage import salvaged_archives
 from kestrel.storage.store import FileStore, MissingFiles, Source, partition_of_file
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import FileRef, RowsByDay
 
 _Piece = tuple[Part, Integers]
 
@@ -41,10 +44,29 @@ class Search(Struct, frozen=True):
     """Archives in which other nodes have put some of the records."""
     in_part: bool = False
     """Whether to write the records that are found even if some are missing."""
+    merged_after: Annotated[int, levels.Since(7)] = 0
+    """Earlier merges may hold the records of a given-up archive, which would pass for these."""
+    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
+    """As `Timeline.rows_by_day`."""
+
+    @property
+    def since(self) -> int:
+        """The first minute that is sought. Merges may have dropped the days that have expired."""
+        counts = [*map(self._days_of, self.lost)]
+        if not (self.rows_by_day and all(counts)):
+            return 0
+        last_minutes = [end - 1 for days in counts for end, _ in days if end > self.start]
+        return min(last_minutes, default=0) // DAY_MINUTES * DAY_MINUTES
 
     @property
     def owed(self) -> int:
-        return sum(file.rows for file in self.lost) - sum(file.rows for file in self.found)
+        since = self.since
+        expired = sum(rows for file in self.lost for end, rows in self._days_of(file) if end <= since)
+        return sum(file.rows for file in self.lost) - expired - sum(file.rows for file in self.found)
+
+    def _days_of(self, file: FileRef) -> RowsByDay:
+        """Empty if they are unknown."""
+        return self.rows_by_day.get(file.name, ()) if spans_days(file) else ((file.end, file.rows),)
 
 
 class Carved(Struct, frozen=True):
@@ -56,7 +78,7 @@ class Carved(Struct, frozen=True):
 def carve(store: FileStore, search: Search) -> Carved:
     """New archives with the lost ones' records. It takes no record that they lacked, so the right number means all."""
     lost, parts = search.lost, _candidates(store, search)
-    pieces = _find(store, search, parts)
+    pieces = _find(store, search, parts, search.since)
     rows = _rows_in(pieces)
     if rows != search.owed and not (search.in_part and rows < search.owed):
         pieces = [] if search.in_part else _unexpired(store, search, parts)
@@ -75,7 +97,7 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
 def _candidates(store: FileStore, search: Search) -> list[Part]:
     def is_of_share(part: Part) -> bool:
         if origin := origin_of(part.path):
-            return origin.share == share
+            return origin.share == share and origin.position >= search.merged_after
         return not search.needs_origin and (not share or are_in_share(Reading(part).events(), share))
 
     lost, share = search.lost, search.lost[0].share
@@ -83,7 +105,7 @@ def _candidates(store: FileStore, search: Search) -> list[Part]:
     return [part for part in _parts(sources) if any(meet(part.group, file) for file in lost) and is_of_share(part)]
 
 
-def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int = 0) -> list[_Piece]:
+def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int) -> list[_Piece]:
     """Several salvaged archives may hold a record. It is taken from the first."""
     listed, pieces = Selection().parts(store, [*search.others, *search.found]) if parts else [], list[_Piece]()
     for part in parts:
@@ -103,9 +125,10 @@ def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int = 
 
 
 def _unexpired(store: FileStore, search: Search, parts: Sequence[Part]) -> list[_Piece]:
-    """All of the lost records that have not expired, or none. No number tells, since merges drop the expired ones.
+    """All of the lost records that have not expired, or none. No number tells, if a merge dropped a part of a day.
 
-    But merges take whole archives. So one that has a record of an archive that was listed by then has all its others.
+    Only the merges whose origin has a `start` did that. Each wrote one file for each period, and took whole
+    archives. So one that has a record of an archive that was listed by then has all its others.
     """
     lost, published = search.lost, [file.version for file in search.lost]
 

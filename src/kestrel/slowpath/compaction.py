@@ -5,12 +5,13 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.archive import index
 from kestrel.archive.block import COMBINE, Kind, read_pages, spaces_in, write_block
 from kestrel.archive.layout import BAND_ROWS, write_archive
@@ -27,6 +28,7 @@ from kestrel.counting.spaces import CAMPAIGNS
 from kestrel.files.drafts import is_draft
 from kestrel.files.placement import cold_until
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.slowpath.days import count_days, spans_days
 from kestrel.storage.store import FileStore, partition_of_file
 from kestrel.timeline.files import FULL_BYTES, FULL_ROWS, FileRef
 from kestrel.timeline.records import Rewrite
@@ -101,6 +103,8 @@ class Job(Struct, frozen=True):
     """Of the archives' keys."""
     position: int = 0
     """Where the log stood when it listed these archives."""
+    counts_days: Annotated[bool, levels.Since(7)] = False
+    """Its record gets `rows_by_day`."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -210,8 +214,13 @@ def _merge_alike(timeline: Timeline, archives: list[FileRef]) -> Job | None:
 
 def _with_indexes(timeline: Timeline, archives: list[FileRef]) -> Job:
     indexes = [timeline.files[index.index_name(file.name)] for file in archives]
-    start = timeline.settings.dedup_start(timeline.floor)
-    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, timeline.position)
+    # It drops only what the log has counted apart, so that a count can tell if a lost archive's records are all found.
+    is_counted = all(file.name in timeline.rows_by_day for file in archives if spans_days(file))
+    unit = DAY_MINUTES if is_counted else ARCHIVE_PERIOD
+    start = timeline.settings.dedup_start(timeline.floor) // unit * unit
+    return Job(
+        (*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, timeline.position, timeline.level >= 7
+    )
 
 
 def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:
@@ -283,7 +292,9 @@ def compact(store: FileStore, job: Job, scale: float = 1) -> Rewrite:
         files, merged = [*job.files], [*_merge_rows(store, job, scale, False), *_merge_rows(store, job, scale, True)]
     else:
         files, merged = _merge_archives(store, job, scale)
-    return Rewrite(tuple(file.name for file in files), tuple(replace(file, share=files[0].share) for file in merged))
+    added = tuple(replace(file, share=files[0].share) for file in merged)
+    rows_by_day = count_days(store, added) if job.counts_days else {}
+    return Rewrite(tuple(file.name for file in files), added, rows_by_day=rows_by_day)
 
 
 def _next_level(files: Iterable[FileRef]) -> int:
@@ -338,7 +349,7 @@ def _merge_archives(store: FileStore, job: Job, scale: float) -> tuple[list[File
     for file in (taken := [file for file in job.files if file.stem in stems]):
         store.verify(file)
     partition, level = partition_of_file(archives[0].name), _next_level(taken)
-    origin = Origin(job.position, job.start, archives[0].share) if job.position else None
+    origin = Origin(job.position, END_OF_TIME, archives[0].share) if job.position else None
     if splices:
         return taken, [*splice(store, partition, archives, level, origin)]
     merged: list[FileRef] = []

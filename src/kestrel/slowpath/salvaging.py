@@ -19,8 +19,10 @@ from kestrel.limits import MIB
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.carving import Carved, Search, carve, meet
 from kestrel.slowpath.host import Host
+from kestrel.slowpath.relisting import Relisting
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.storage.bucket import Bucket, BucketTrouble
+from kestrel.timeline.effects.losses import may_relist
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.timeline.timeline import Timeline
@@ -67,6 +69,7 @@ class Salvager:
             return False
         absent = (timeline.files.get(name) for name, each in timeline.absent.items() if not each.found)
         lost = [file for file in absent if file and file.kind == "archive"]
+        lost += [each.file for name, each in timeline.absent.items() if each.frozen and may_relist(timeline, [name])]
         if lost == self._sought and node.now().monotonic < self._due_at:
             return False
         self._pause_s = min(2 * self._pause_s, PAUSE_S[1]) if lost == self._sought else PAUSE_S[0]
@@ -78,10 +81,14 @@ class Salvager:
             self._due_at = node.now().monotonic + self._pause_s
 
     async def _replace(self, node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
-        if (search := _search_for(partition.timeline, lost, strays)) is None:
-            return False
-        async with Unpublished(node) as unpublished:
-            return await _Replacement(node, partition, search, unpublished).run(self._in_vain)
+        """The given-up ones among them are sought too. If that fails, the others are sought without them."""
+        if search := _search_for(partition.timeline, lost, strays):
+            async with Unpublished(node) as unpublished:
+                if await _Replacement(node, partition, search, unpublished).run(self._in_vain):
+                    return True
+        listed = [file for file in lost if file.name in partition.timeline.files]
+        groups = _tangled(listed) if len(listed) < len(lost) else []
+        return any([await self._replace(node, partition, group, strays) for group in groups])
 
 
 async def _strays(node: Host, partition: Partition) -> list[FileRef]:
@@ -110,19 +117,24 @@ def _search_for(timeline: Timeline, lost: list[FileRef], strays: list[FileRef]) 
     def is_near(other: FileRef) -> bool:
         return other.kind == "archive" and overlap(other.share, share) and any(meet(other, file) for file in lost)
 
-    share, names, rivals = lost[0].share, {file.name for file in lost}, set()
+    share, names = lost[0].share, {file.name for file in lost}
     absent = [each for each in timeline.absent.values() if each.accepted or not each.found]
-    for each in absent:
-        may_pass = each.accepted or (each.file.name in timeline.files and (each.file.share or not share))
-        if may_pass and is_near(each.file) and each.file.name not in names:
-            rivals.add(each.file.share)
-    if share in rivals:
+    rivals = [
+        each
+        for each in absent
+        if each.accepted or (each.file.name in timeline.files and (each.file.share or not share))
+        if is_near(each.file) and each.file.name not in names
+    ]
+    given_up_by = [each.accepted_by for each in rivals if each.file.share == share]
+    if not all(given_up_by):
         return None
     names.update(each.file.name for each in absent)
     listed = timeline.select("archive", min(file.start for file in lost), max(file.end for file in lost))
     others = [each for each in listed if is_near(each) and each.name not in names]
     start = timeline.settings.dedup_start(timeline.floor)
-    return Search(lost, others, list(timeline.lost), strays, timeline.settings.salt, start, bool(rivals))
+    search = Search(lost, others, list(timeline.lost), strays, timeline.settings.salt, start, bool(rivals))
+    rows_by_day = {file.name: timeline.rows_by_day[file.name] for file in lost if file.name in timeline.rows_by_day}
+    return replace(search, merged_after=max(given_up_by, default=0), rows_by_day=rows_by_day)
 
 
 class _Replacement:
@@ -164,5 +176,10 @@ class _Replacement:
         return carved
 
     async def _publish(self, added: Sequence[FileRef]) -> bool:
-        removed = tuple(each for file in self._search.lost for each in (file.name, index_name(file.name)))
-        return await self._partition.propose(Rewrite(removed, await self._unpublished.confirm(added)))
+        timeline, names = self._partition.timeline, [file.name for file in self._search.lost]
+        given_up = [name for name in names if name in timeline.absent and timeline.absent[name].frozen]
+        removed = tuple(each for name in names if name not in given_up for each in (name, index_name(name)))
+        relisting = Relisting(self._node, self._partition, self._unpublished)
+        if given_up:
+            return await relisting.publish_archives(given_up, added, removed)
+        return await relisting.publish(Rewrite(removed, ()), added)

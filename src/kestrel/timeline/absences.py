@@ -3,10 +3,12 @@
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from operator import itemgetter
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.timeline.files import FileRef
@@ -37,6 +39,8 @@ class Absence(Struct, frozen=True, forbid_unknown_fields=True):
     """A copy is back. Its backfill waits for other absent files of the same minutes."""
     refolded: bool = False
     """Folds have been built again with that copy, so the absence now ends where the exact minutes did then."""
+    accepted_by: Annotated[int, levels.Since(7)] = 0
+    """A position at or after the one that gave the file up. No merge that was planned later can hold its records."""
 
     @classmethod
     def of(cls, file: FileRef, settings: Settings) -> "Absence":
@@ -48,7 +52,7 @@ class Absence(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def frozen(self) -> bool:
-        """Its minutes can never be counted again, so they keep their counts and epoch."""
+        """Its minutes can't be counted again unless a copy turns up, so they keep their counts and epoch."""
         return self.accepted and self.file.kind == "archive"
 
     @property
@@ -87,6 +91,14 @@ class Absence(Struct, frozen=True, forbid_unknown_fields=True):
         if self.end == END_OF_TIME:
             return f"{state}, which affects all minutes from {format_minute(self.start)} on"
         return f"{state}, which affects {format_minute(self.start)} to {format_minute(self.end)}" if self.end else state
+
+
+class GivenUpBlock(Struct, frozen=True, forbid_unknown_fields=True):
+    """It outlasts the block's absence, so that a copy which turns up is still known."""
+
+    file: FileRef
+    refilled: tuple[Range, ...] = ()
+    """The minutes in which a recount has since added counts, perhaps some of this block's."""
 
 
 def joined(ranges: Iterable[Range]) -> list[Range]:

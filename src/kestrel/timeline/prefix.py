@@ -15,9 +15,9 @@ from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
 from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, Range, inside, joined
+from kestrel.timeline.absences import Absence, GivenUpBlock, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
-from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.files import FileRef, RowsByDay, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.pauses import Pauses
 from kestrel.timeline.revisions import Revisions
@@ -153,6 +153,12 @@ class Prefix(Struct):
     forgot_at: int = 0
     """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
     pauses: Annotated[Pauses, levels.Since(7)] = ()
+    given_up_blocks: Annotated[dict[str, GivenUpBlock], levels.Since(7)] = {}
+    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
+    """By name, of the archives that span several days. Merges drop their records a day at a time.
+
+    If the log forgets such a merge, only these numbers tell whether all unexpired records have been found again.
+    """
 
     @property
     def table(self) -> FileTable:
@@ -284,6 +290,14 @@ class Prefix(Struct):
     def frozen(self) -> list[Range]:
         """The minutes around archives whose loss was accepted."""
         return joined((each.start, each.end) for each in self.absent.values() if each.frozen)
+
+    def given_up(self) -> dict[str, FileRef]:
+        """By name, the archives and blocks that were given up and have not expired, each with its own bucket if any."""
+        files = [each.file for each in self.given_up_blocks.values() if each.file.end > self.counts_floor]
+        files += [each.file for each in self.absent.values() if each.frozen]
+        # A restored timeline's absences name the objects of the cluster that was backed up.
+        buckets = {file.name: self.unheld[file.name].bucket for file in files if file.name in self.unheld}
+        return {file.name: replace(file, bucket=buckets.get(file.name, "")) for file in files}
 
     def incomplete_in(self, start: int, end: int) -> list[Range]:
         return inside(self.incomplete, start, end)

@@ -3,6 +3,8 @@
 A record states what it was computed from. The timeline ignores one whose basis has changed.
 """
 
+from typing import Annotated
+
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
@@ -11,7 +13,7 @@ from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.errors import Invalid
 from kestrel.settings import Change
 from kestrel.timeline.absences import Absence
-from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.files import FileRef, RowsByDay, RunRef
 from kestrel.timeline.stripes import Barrier, Stamp, Stretch, Tally
 
 Held = dict[str, tuple[tuple[int, ...], tuple[str, ...]]]
@@ -30,7 +32,12 @@ class Level(_Record, frozen=True):
     """For the ids of a history that has none."""
 
 
-class Cutover(_Record, frozen=True):
+class _Archiving(_Record, frozen=True, kw_only=True):
+    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
+    """For `Timeline.rows_by_day`, of the archives that it adds."""
+
+
+class Cutover(_Archiving, frozen=True):
     """The slow path archived the positions (after, through], counted the late ones, and closed what had closed."""
 
     after: int
@@ -211,7 +218,7 @@ class Cancel(_Record, frozen=True):
     """The replay is dropped even if its epoch has taken over the open windows."""
 
 
-class Rewrite(_Record, frozen=True):
+class Rewrite(_Archiving, frozen=True):
     """Compaction: the same contents in other files."""
 
     removed: tuple[str, ...]
@@ -251,6 +258,11 @@ class Backfill(Rewrite, frozen=True):
     minutes: tuple[tuple[int, int], ...]
     through: int
     switched: int
+
+
+@levels.since(7)
+class Relisted(Backfill, frozen=True):
+    """These files were given up, and a copy has turned up. The added ones hold their contents, and new counts."""
 
 
 class Placed(_Record, frozen=True):
@@ -438,7 +450,7 @@ _StripeRecord = Gathered | Announced | Passed | Recounted | SealedStripes | Adop
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | ExemptLogged | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
-_LossRecord = Missing | Found | AcceptLoss | Backfill
+_LossRecord = Missing | Found | AcceptLoss | Backfill | Relisted
 _RetentionRecord = Configure | Expire
 _BackupRecord = Exported | Receive | Restore
 Record = (

@@ -39,6 +39,7 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Found: losses.find,
     records.AcceptLoss: losses.accept_loss,
     records.Backfill: losses.backfill,
+    records.Relisted: losses.relist,
     records.Lists: block_lists.add_lists,
     records.Prepare: rules.prepare,
     records.Screened: rules.screen,

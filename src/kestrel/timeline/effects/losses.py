@@ -1,12 +1,12 @@
 """Files that go missing, come back, or are given up. See `docs/lost-files.md`."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, inside, joined, outside
+from kestrel.timeline.absences import Absence, GivenUpBlock, Range, inside, joined, outside
 from kestrel.timeline.effects.catalog import rewrite
 from kestrel.timeline.effects.common import add_files, drop_files, mark_span
 from kestrel.timeline.effects.exemptions import note_late
@@ -88,9 +88,22 @@ def accept_loss(timeline: Prefix, record: records.AcceptLoss) -> bool:
         timeline.nameless = joined([*timeline.nameless, minutes]) if timeline.unnamed else timeline.nameless
     first = absence.start if absence.file.kind == "block" else absence.uncounted_from
     timeline.absent[record.removed[0]] = replace(absence, accepted=True, uncounted_from=first)
+    if timeline.level >= 7:
+        date_losses(timeline)
     mark_lost_events(timeline, timeline.absent[record.removed[0]])
     timeline.switched = timeline.position
     return True
+
+
+def date_losses(timeline: Prefix) -> None:
+    """Notes what is needed to take back the files that have been given up so far."""
+    blocks = {name: each for name, each in timeline.given_up_blocks.items() if each.file.end > timeline.counts_floor}
+    for name, absence in timeline.absent.items():
+        if absence.accepted and not absence.accepted_by:
+            timeline.absent[name] = replace(absence, accepted_by=timeline.position)
+            if absence.file.kind == "block":
+                blocks[name] = GivenUpBlock(absence.file)
+    timeline.given_up_blocks = blocks
 
 
 def mark_lost_events(timeline: Prefix, absence: Absence) -> None:
@@ -116,6 +129,8 @@ def backfill(timeline: Prefix, record: records.Backfill) -> bool:
         return False
     drop_files(timeline, [timeline.files[name] for name in record.removed])
     add_files(timeline, record.added)
+    timeline.rows_by_day.update(record.rows_by_day)
+    _add_refilled(timeline, [(file.start, file.end) for file in record.added if file.kind == "block"])
     for start, end in joined((max(start, timeline.floor), end) for start, end in record.minutes):
         mark_span(timeline, start, end, record.through, "amendment")
     waited = [timeline.absent[name] for name in record.names]
@@ -136,3 +151,60 @@ def backfill(timeline: Prefix, record: records.Backfill) -> bool:
             timeline.absent[name] = replace(absence, held=held)
     timeline.switched = timeline.position
     return True
+
+
+def may_relist(timeline: Prefix, names: Sequence[str]) -> bool:
+    """Whether those given-up files could be listed again now."""
+    if timeline.level < 7 or timeline.deferred:  # A recount would count its records, and so would the next step.
+        return False
+    return all(_may_relist(timeline, name) for name in names)
+
+
+def _may_relist(timeline: Prefix, name: str) -> bool:
+    if block := timeline.given_up_blocks.get(name):
+        # Records that wait in its minutes would pass for counted ones.
+        unsettled = (each for each in timeline.absent.values() if not each.settled)
+        return not any(each.overlaps(block.file.start, block.file.end) for each in unsettled)
+    if (absence := timeline.absent.get(name)) is None or not absence.settled:
+        return False
+    # A replay may have staged counts of those minutes without the file.
+    return timeline.replay is None or absence.end <= timeline.replay.start
+
+
+def relist(timeline: Prefix, record: records.Relisted) -> bool:
+    if record.switched != timeline.switched or not may_relist(timeline, record.names):
+        return False
+    archives = [timeline.absent[name] for name in record.names if name in timeline.absent]
+    floor = timeline.floor if archives else timeline.counts_floor
+    if any(start < floor for start, _ in record.minutes) or not timeline.files.keys() >= set(record.removed):
+        return False
+    if any(end > record.through for each in archives for end in each.held):
+        return False
+    drop_files(timeline, [timeline.files[name] for name in record.removed])
+    add_files(timeline, record.added)
+    timeline.rows_by_day.update(record.rows_by_day)
+    for name in record.names:
+        timeline.absent.pop(name, None)
+        timeline.given_up_blocks.pop(name, None)
+    for start, end in record.minutes:
+        mark_span(timeline, start, end, record.through, "amendment")
+    for absence in archives:
+        _end_loss(timeline, absence, record.minutes)
+    timeline.switched = timeline.position
+    return True
+
+
+def _end_loss(timeline: Prefix, absence: Absence, recounted: Sequence[Range]) -> None:
+    timeline.incomplete = [part for each in timeline.incomplete for part in outside(recounted, *each)]
+    _add_refilled(timeline, recounted)
+    note_late(timeline, [(name, (absence.start, absence.end)) for name in absence.advertisers])
+    # Its held records stay uncounted in the minutes that lack another archive too.
+    for name, other in timeline.absent.items():
+        if absence.held and other.frozen and other.overlaps(absence.start, absence.end):
+            timeline.absent[name] = other.holding(absence.held, absence.advertisers)
+
+
+def _add_refilled(timeline: Prefix, minutes: Sequence[Range]) -> None:
+    for name, block in timeline.given_up_blocks.items():
+        refilled = joined([*block.refilled, *inside(minutes, block.file.start, block.file.end)])
+        timeline.given_up_blocks[name] = replace(block, refilled=tuple(refilled))

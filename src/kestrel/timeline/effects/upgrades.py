@@ -8,7 +8,7 @@ from kestrel import levels
 from kestrel.errors import Damaged
 from kestrel.settings import LaterSalt
 from kestrel.timeline import records
-from kestrel.timeline.effects.losses import mark_later_losses
+from kestrel.timeline.effects.losses import date_losses, mark_later_losses
 from kestrel.timeline.prefix import Prefix
 
 
@@ -25,6 +25,8 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
     before, timeline.level = timeline.level, record.level
     if before < 6:
         mark_later_losses(timeline, timeline.absent)
+    if before < 7 <= record.level:
+        date_losses(timeline)
     if before >= 5:
         return True
     settings, timeline.upgraded = timeline.settings, timeline.time
