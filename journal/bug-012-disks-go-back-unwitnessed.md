@@ -1,7 +1,7 @@
 # Disks that all went back to a time when etcd was down looked sound
 
 **Status:** fixed if the folders were put back file by file, or if a gateway that acknowledged the lost events survives, or its disk does,
-or if the machines have not restarted ([a second crash](second-crash.md)). The rest is a stated limit.
+or if the machines have not restarted ([a second crash](second-crash.md)). [Senders' marks](marks.md) now expose the rest, unless every sender has forgotten too.
 
 **Found by** a model that tested the log, from a caveat in `docs/guarantees.md`. With etcd down, all three folders were copied,
 100 more events were saved, and the copies were put back. Those events vanished with no alarm.
@@ -53,4 +53,4 @@ survivor could tell them apart. Leaders could also report to nodes that are neit
 was not built, and would help only where no gateway's disk survives but such a witness does.
 
 Since bugs [503](bug-503-newer-note-ignored.md) and [504](bug-504-one-note-overruled.md), one replica's machine that stays up is enough.
-`tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows the rest, and is expected to fail.
+The rest had a test that was expected to fail. [Marks](marks.md#the-tests-that-were-replaced) replaced it.

@@ -1,6 +1,6 @@
 # Bug 566: a machine that returned to a snapshot with its memory was believed
 
-**Status:** open. A fix was built, and [undone](#why-it-was-undone).
+**Status:** the loss is now noticed and mended by [senders' marks](marks.md). An earlier fix was built, and [undone](#why-it-was-undone).
 
 **Found by** a model that wrote none of the code, from the limit in [a second crash](second-crash.md).
 
@@ -53,4 +53,4 @@ A model that tested it stopped a partition in two ways, each beside one dead mac
 A delayed message and a sender that has lost time look alike, so I expected more such cases. They need only faults that the guarantees cover.
 The bug needs a step that the manual forbids, and a second failure at that moment. The fix also missed it whenever the hypervisor moves the uptime on.
 
-**Test.** The last one in `tests/known_bugs/test_012_nothing_remembers_a_commit.py`, expected to fail.
+**Test.** `test_a_machine_that_went_back_with_its_memory_is_noticed` in `tests/timeline/test_marks.py`.

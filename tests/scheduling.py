@@ -31,6 +31,7 @@ SECONDS = {
     "tests/loading/test_kafka.py": 150,
     "tests/history_check/test_short_run.py": 140,
     "tests/node/test_other_clocks.py": 140,
+    "tests/node/test_marks.py": 130,
     "tests/bench/test_command.py": 130,
     "tests/control/test_live_changes.py": 130,
     "tests/packaging/test_installing.py": 130,

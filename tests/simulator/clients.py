@@ -17,6 +17,7 @@ from kestrel.counting.routing import share_indexes
 from kestrel.counting.text import Text
 from kestrel.epochs import orders
 from kestrel.errors import KestrelError
+from kestrel.partition.marks import Claim
 from kestrel.partition.submit import MOVED, Archived, Outcome, Part, Result, Submit
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query
@@ -118,6 +119,8 @@ class Sender:
         require(max(outcomes, default=0) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
         for event in events:
             world.oracle.acknowledged(log, event, result.position)
+        if result.position:
+            world.oracle.claims.append((Claim(log, result.position, result.log_time, result.run > 0), events))
         world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
         if any(outcomes):
             while await self._insist(number, Archived(log, result.position)) < result.position:

@@ -44,6 +44,7 @@ async def story(world, meanwhile=asyncio.sleep):
     await _until(world, lambda: _is_settled(world, home))
     world.oracle.check_receipts(home, world.processes[world.routes[home].leader].partitions[home].timeline)
     await _check_counts(world)
+    world.oracle.check_marks(home, may_have_lost=True)  # After confirmed reads, as a leader's own check is.
     async with asyncio.timeout(2 * PATIENCE_S):
         await sender.send(sender.sent)
     await asyncio.sleep(random.choice([0, 65]))

@@ -8,7 +8,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
 from kestrel.errors import Conflict
-from kestrel.partition import receipts
+from kestrel.partition import marks, receipts
 from kestrel.partition.submit import Archived
 from kestrel.timeline.records import Configure, decode_record
 from kestrel.timeline.stripes import home_of, is_stripe
@@ -53,6 +53,8 @@ class Oracle:
         self._timelines = {}
         self._ends = {}
         self._receipts = []
+        self.claims = []
+        """What each acknowledgement's mark would say, with its events."""
         self._namesakes = defaultdict(list)
         """The records, by their events' identity."""
 
@@ -170,6 +172,19 @@ class Oracle:
                 if home_of(receipt.partition) == home and receipts.archived(timeline, receipt) >= receipt.position:
                     held = any(other["time"] == event["time"] for _, other, *_ in self._namesakes[identity(event)])
                     require(held, "P1: a receipt calls a lost event saved", receipt, event)
+
+    def check_marks(self, home, may_have_lost):
+        """Senders hear of every lost event, and of no loss where there was none. An operator's order explains any."""
+        partition = self.world.processes[self.world.routes[home].leader].partitions[home]
+        own = [(claim, events) for claim, events in self.claims if home_of(claim.log) == home]
+        for (claim, events), loss in zip(own, marks.losses(partition.timeline, [c for c, _ in own]), strict=True):
+            if loss is None:
+                for event in events:
+                    held = any(other["time"] == event["time"] for _, other, *_ in self._namesakes[identity(event)])
+                    require(held, "P1: a mark calls a lost event kept", claim, event)
+            else:
+                require(may_have_lost, "P1: a mark calls a kept event lost", claim, loss)
+                require(not marks.raises_alarm(partition, claim, loss), "a false alarm over a mark", claim, loss)
 
     def recount(self, partition, advertiser, minute, epoch, through, late_too=True):
         rules, clicks, counts = self.rules[epoch], Counter(), defaultdict(lambda: [0, 0, 0, 0])

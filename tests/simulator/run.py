@@ -164,6 +164,7 @@ async def _story(world, operate=operate, faults=Faults):
         for advertiser in ADVERTISERS:
             leader = world.routes[partition_of(advertiser, world.settings.partitions)].leader
             require(await Reader(world).read(advertiser, True, leader), "a healed cluster did not answer")
+            world.oracle.check_marks(partition_of(advertiser, world.settings.partitions), may_have_lost=False)
         for reader in readers:
             reader.cancel()
         await biller.verify()

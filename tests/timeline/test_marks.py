@@ -66,6 +66,13 @@ def test_exactly_the_claims_of_a_discarded_history_are_lost(seed):
     assert [loss is None for loss in losses(timeline, claims)] == [own == steps[: len(own)] for own in claims.values()]
 
 
+def test_a_range_of_lost_cursors_proves_no_loss_of_the_homes_own_events():
+    timeline = grown((0, 50), (5000, -(2**32)), (5000, 50))
+    timeline.lost.append((40, 2**32 + 90))
+    claims = [Claim(0, 45, T), Claim(0, 51, T), Claim(0, 2**32 + 60, T + 5000)]
+    assert [loss.is_certain for loss in losses(timeline, claims)] == [False, True, False]
+
+
 def test_level_6_records_no_pause():
     assert not grown((0, 1), (9000, 1), level=6).pauses
 

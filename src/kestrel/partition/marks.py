@@ -10,7 +10,7 @@ from kestrel.cluster import holds
 from kestrel.log.candidate import LEAST_SKIP
 from kestrel.partition.host import Host
 from kestrel.partition.partition import Partition
-from kestrel.timeline.pauses import Pauses
+from kestrel.timeline.pauses import Pauses, run_of
 from kestrel.timeline.stripes import Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_time
@@ -50,12 +50,10 @@ def losses(timeline: Timeline, claims: Iterable[Claim]) -> list[Loss | None]:
     stripes: dict[int, list[Stripe]] = {}
     for each in *spread.ended, *(seat.stripe for seat in spread.seats()):
         stripes.setdefault(each.number, []).append(each)
-    seated = {id(seat.stripe) for seat in spread.seats()}
+    seated, skips = {id(seat.stripe) for seat in spread.seats()}, _skips_among(timeline.lost)
 
     def loss_of(claim: Claim) -> Loss | None:
         if not is_stripe(claim.log):
-            # A range that is shorter than any skip may only end readers' cursors, after a loss in a stripe.
-            skips = [(after, before) for after, before in timeline.lost if before - after >= LEAST_SKIP // 2]
             doubt = Loss(0, is_certain=False) if timeline.has_lost(claim.position) else None
             return _loss_in(claim, skips, timeline.pauses, timeline.position) or doubt
         stripe = next((each for each in reversed(stripes.get(claim.log, ())) if each.planned < claim.position), None)
@@ -68,6 +66,15 @@ def losses(timeline: Timeline, claims: Iterable[Claim]) -> list[Loss | None]:
         return Loss(earlier[0], stripe, is_certain=False) if earlier else None
 
     return list(map(loss_of, claims))
+
+
+def _skips_among(lost: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Other ranges only end readers' cursors, after a loss in a stripe. Those are short, unless they hold a skip."""
+    skips: list[tuple[int, int]] = []
+    for after, before in lost:
+        if before - after >= LEAST_SKIP // 2 and not (skips and after < skips[-1][1]):
+            skips.append((after, before))
+    return skips
 
 
 def _loss_in(claim: Claim, lost: Iterable[tuple[int, int]], pauses: Pauses, end: int) -> Loss | None:
@@ -95,21 +102,28 @@ async def check(node: Host, request: CheckClaims) -> list[int]:
     await partition.confirm()
     found = list(zip(request.claims, losses(partition.timeline, request.claims), strict=True))
     proofs = {
-        f"log {claim.log} after {loss.after}" if loss.after else f"log {claim.log}": claim
+        _name_of(loss, claim, partition.timeline): claim
         for claim, loss in found
-        if loss and loss.is_certain and claim.is_proof and not is_ordered(claim, loss, _orders_of(node, partition))
+        if loss and raises_alarm(partition, claim, loss)
     }
     for key, claim in proofs.items():  # First, since a sender forgets a mark once it has sent the events again.
         await holds.place(node.view, partition.number, key, _cause(claim))
     return [index for index, (_, loss) in enumerate(found) if loss]
 
 
-def _orders_of(node: Host, home: Partition) -> Callable[[int], int]:
+def raises_alarm(home: Partition, claim: Claim, loss: Loss) -> bool:
     def lost_until(log: int) -> int:
-        route = home.replica.route if log == home.number else node.view.routes.get(log)
+        route = home.replica.route if log == home.number else home.node.view.routes.get(log)
         return route.loss.accepted_resume if route and route.loss else 0
 
-    return lost_until
+    return loss.is_certain and claim.is_proof and not is_ordered(claim, loss, lost_until)
+
+
+def _name_of(loss: Loss, claim: Claim, timeline: Timeline) -> str:
+    """The same for all marks of one loss, so that those which come after its release raise no new alarm."""
+    if loss.after:
+        return f"log {claim.log} after {loss.after}"
+    return f"log {claim.log}" if is_stripe(claim.log) else f"log {claim.log} in run {run_of(timeline.pauses)}"
 
 
 def _cause(claim: Claim) -> str:
