@@ -212,7 +212,7 @@ def check_nothing_missing(drafts: Iterable[Invoice], issued: Iterable[Invoice], 
                 f"of_sum prices events that have no value: {missing.total():,} from {format_minute(charge.start)} to "
                 f"{format_minute(charge.end)}, {events:,} of them of the type {name} in campaign {campaign!r}. {doubt}"
                 "Their field is missing, or their minutes have no sum. "
-                f"Add one with `kestrel replay --sum {name}=FIELD "
+                f"Add one with `kestrel measure --sum {name}=FIELD "
                 '--from TIME`, or bill them at nothing with "accept_missing": true (--accept-missing)'
             )
 
