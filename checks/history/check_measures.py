@@ -21,10 +21,10 @@ Json = dict[str, Any]
 
 
 @functools.cache
-def _amount(text: str) -> Fraction | None:
+def _amount(text: str, places: int) -> Fraction | None:
     text = json.loads(text) if text.startswith('"') else text
     is_number = re.fullmatch(r"-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?", text)
-    return round(Fraction(text), 9) if is_number and 0 <= Fraction(text) < 10**9 else None
+    return round(Fraction(text), places) if is_number and 0 <= Fraction(text) < 10**9 else None
 
 
 def _key(event: Sold, field: str) -> str | None:
@@ -112,10 +112,11 @@ class _Advertiser:
         for event, is_valid in self._judged(start, number, counted):
             fields = epoch["views"][view] if view else ["campaign"]
             groups[tuple(_key(event, field) for field in fields)].append((event, is_valid))
-        return {key: self._tally(own, epoch.get("sums") or {}) for key, own in groups.items()}
+        return {key: self._tally(own, epoch) for key, own in groups.items()}
 
     @staticmethod
-    def _tally(judged: list[tuple[Sold, bool]], sums: dict[str, str]) -> Json:
+    def _tally(judged: list[tuple[Sold, bool]], epoch: Json) -> Json:
+        sums, places = epoch.get("sums") or {}, epoch.get("sum_places", {})
         events = Counter((event.type, is_valid) for event, is_valid in judged)
         tally: Json = {"impressions": events["impression", True], "clicks": events["click", True]}
         tally |= {"invalid_impressions": events["impression", False], "invalid_clicks": events["click", False]}
@@ -123,7 +124,7 @@ class _Advertiser:
             own = tally.setdefault("types", {})[kind] = {"count": events[kind, True], "invalid": events[kind, False]}
             if kind in sums:
                 valid = (event for event, is_valid in judged if is_valid and event.type == kind)
-                values = [_amount(event.fields.get(sums[kind], "null")) for event in valid]
+                values = [_amount(event.fields.get(sums[kind], "null"), places.get(kind, 6)) for event in valid]
                 own |= {"sum": _decimal(sum(filter(None, values), Fraction())), "missing": values.count(None)}
         return tally
 
@@ -161,8 +162,8 @@ class _Advertiser:
 
     def _worth(self, start: int, number: int) -> list[Counter[tuple[str, str]]]:
         """What each of the minute's records adds to spend under that epoch."""
-        sums, judged = self._epochs[number].get("sums") or {}, self._judged(start, number, len(self._events[start]))
-        return [_billable({PROFILES[each[0].profile].campaign: self._tally([each], sums)}) for each in judged]
+        epoch, judged = self._epochs[number], self._judged(start, number, len(self._events[start]))
+        return [_billable({PROFILES[each[0].profile].campaign: self._tally([each], epoch)}) for each in judged]
 
     def _limits(self, day: int) -> tuple[list[tuple[float, Counter[tuple[str, str]]]], Counter[tuple[str, str]]]:
         """The least that each of the day's records adds under any epoch, last saved first; and the most that all do."""

@@ -185,6 +185,7 @@ SCHEMAS: dict[str, Schema] = {
         list_sizes=mapping(COUNT),
         definition=COUNT,
         sums=mapping(TEXT),
+        sum_places=said(mapping(COUNT), "To how many places each sum rounds a value."),
         views=mapping(array(TEXT)),
         replay_from=nullable(TIME),
         **{"from": said(nullable(TIME), "The first minute that it governs.")},
