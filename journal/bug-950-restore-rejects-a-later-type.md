@@ -11,4 +11,5 @@
 - **What failed:** the first test changed the old cluster's lateness, and started the new one without it. Two later runs could not bind their ports: they had their own `TMPDIR`, where the tests keep the locks on ports, while other tests ran beside them.
 - **Still open:** if the old namespace is gone, as it is without etcd, and the operator doesn't name the type, its events are rejected until `cluster set`. The finder's script does just that. It passes once its restore has `--add-type`, as the runbook now says.
 - **Cost:** one flag, and one field in each of two messages of the restore.
-- **Tests:** `tests/backup/test_later_types.py`, and `tests/known_bugs/test_950_type_that_nothing_names.py` for what is open.
+- **Closed in 0.7.0:** unknown types are refused [until the restore is confirmed](restoring-later-orders.md).
+- **Tests:** `tests/backup/test_later_types.py`.

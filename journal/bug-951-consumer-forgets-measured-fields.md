@@ -8,4 +8,4 @@
 - **What failed:** at first a remembered sum still rejected rows. Another model cancelled a mistaken one, and its pipe rejected every row from then on. Such amounts now pass unchanged. A third model showed that this must go by type too, since two sums can share a field.
 - **Cost:** after a replay is cancelled, a running consumer still keeps its keys.
 - **Test:** `tests/loading/test_remembered_fields.py`.
-- **Test of what is not covered:** `tests/known_bugs/test_951_consumer_started_after_a_restore.py`, expected to fail. An impression at 2 sums to 0. With the replay first, it sums to 2.
+- **Since 0.7.0:** a restore [copies the later sums](restoring-later-orders.md), so a consumer that starts after it hears of their fields. Test: `tests/backup/test_later_sums.py`.

@@ -143,6 +143,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }}, or its authority's, ends within 14 days"
+      - alert: KestrelInvoicesHeld
+        expr: max(kestrel_invoices_held) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Invoices are held after a restore or a loss, until an operator confirms
       - alert: KestrelTrafficUninvoiced
         expr: sum(kestrel_uninvoiced_advertisers) > 0
         for: 5m

@@ -90,3 +90,12 @@ def test_a_secret_that_a_backup_calls_retired_must_be_retired_again(start_cluste
     with successor(old, tmp_path / "third") as third:
         assert "had retired" in refusal(third, "restore", backup, KEEP)
         assert command(third, retire(third), "restore", backup, KEEP).returncode == 0
+
+
+def test_a_secret_that_the_journal_calls_retired_is_refused(start_cluster, s3, tmp_path):
+    run(old := start_cluster(*FLAGS, "--archive", s3.url), "backup", backup := tmp_path / "backup")
+    retire(old)
+    wait_until(lambda: any("/orders/metadata/retired" in key for key in s3.sizes()), "the journal")
+    old.stop()
+    with successor(old, tmp_path / "new", "--archive", s3.url) as new:
+        assert "had retired" in refusal(new, "restore", backup, KEEP)

@@ -1,15 +1,20 @@
 """A restored cluster takes what was ordered after its backup, and bills nothing until an operator confirms it."""
 
+import asyncio
 import contextlib
 
 from botocore.exceptions import ClientError
+from msgspec.structs import replace
 
+from kestrel.cluster.config import open_meta
+from kestrel.epochs.orders import Order
 from kestrel.http.tokens import Kind, Tokens
+from kestrel.meta import codec
 from tests.backup.story import FLAGS, HOUR, confirm, reach, read, run
-from tests.backup.tokens import KEEP, expect, issue, revoke, statuses, successor
+from tests.backup.tokens import KEEP, expect, issue, namespace_of, revoke, statuses, successor
 from tests.cluster import Etcd, event, wait_until
 from tests.s3 import S3, Fault
-from tests.serving.reading import ok, save, this_minute
+from tests.serving.reading import MINUTE, ok, save, this_minute
 
 START = this_minute() // HOUR * HOUR - 3 * HOUR
 FIRST = {"advertiser": "acme", "from": START, "to": START + HOUR}
@@ -63,12 +68,39 @@ def test_without_a_bucket_nothing_is_billed_until_confirmed_and_no_id_gets_anoth
                 held = new.post("/v1/invoices", FIRST)
                 assert held.status == 409 and "kestrel cluster confirm" in held.json()["detail"]
                 wait_until(lambda new=new: "cluster confirm" in str(new.status()["problems"]), "the warning")
+                assert b"kestrel_invoices_held 1" in new.get("/metrics").body
                 if repeats_price:
                     set_price(new, "0.5")
                 confirm(new)
+                windows = read(new, "/v1/counts", FIRST | {"step": "total"}).json()["windows"]
+                assert float(windows[0]["campaigns"]["c1"]["types"]["click"]["sum"]) == 20
                 again = invoice(new)
                 assert again["total"] == ("5.00" if repeats_price else "10.00")
                 assert (again["id"] == sent["id"]) == repeats_price
+
+
+def test_the_minutes_of_a_later_block_without_a_replay_are_counted_under_it(start_cluster, tmp_path):
+    """The order is dated back in the old namespace, as if it had been given before the clicks came."""
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        in_etcd = "--etcd", etcd.location
+        old = start_cluster(*FLAGS, *in_etcd)
+        back_up_before_any_block(old, backup := tmp_path / "backup")
+        reach(old, old.post("/v1/epochs", {"rules": {"block_ips": [FARM]}}).json()["epoch"], "active")
+        old.stop()
+
+        async def date_back():
+            store = open_meta(etcd.location, namespace_of(old))
+            item = await store.get("shared/epochs/2")
+            order = replace(codec.decode(item.value, Order, item.key), open_from=((START + HOUR) // MINUTE,))
+            await store.commit({}, {item.key: codec.encode(order)})
+            await store.close()
+
+        asyncio.run(date_back())
+        with successor(old, tmp_path / "new", *in_etcd) as new:
+            run(new, "restore", backup, KEEP)
+            save(new, clicks("b", START + HOUR, 50))
+            confirm(new)
+            assert (invoice(new)["total"], invoice(new, SECOND)["total"]) == ("100.00", "5.00")
 
 
 def test_old_tokens_wait_for_the_confirmation_except_those_of_ad_servers(start_cluster, tmp_path):

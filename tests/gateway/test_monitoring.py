@@ -55,6 +55,7 @@ TRIGGERS = {
     "KestrelLeadersChanging": ('kestrel_replica_term{partition="0"}', "2x65 4x5", "2+2x70"),
     "KestrelDiskFilling": ("kestrel_node_disk_free_bytes", "500x70", "50x70"),
     "KestrelCertificateExpiring": ("kestrel_certificate_expiry_timestamp_seconds", "2e6x70", "1e6x70"),
+    "KestrelInvoicesHeld": ("kestrel_invoices_held", "0x70", "1x70"),
     "KestrelTrafficUninvoiced": ("kestrel_uninvoiced_advertisers", "0x70", "2x70"),
     "KestrelUploadsWaiting": ('kestrel_partition_upload_lag_seconds{partition="0"}', "100x70", "0+60x70"),
     "KestrelReplayStarved": ("kestrel_background_budget_bytes_per_second", "9x60 0x10", "0x70"),

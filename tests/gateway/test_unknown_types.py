@@ -92,7 +92,7 @@ async def add_video(node):
 
 
 async def listed_by(node):
-    return json.loads((await types_api._get(node.types, None)).body)["types"]
+    return json.loads((await types_api._get(node, node.types, None)).body)["types"]
 
 
 async def test_a_gateway_goes_neither_by_a_watch_that_lags_nor_by_a_cut_that_it_has_not_noticed(nodes):

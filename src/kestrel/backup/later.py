@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -36,12 +36,13 @@ async def apply_later_orders(node: Host, restore: Restore) -> tuple[str, ...]:
     documents = [*recorded, *(stored or ())]
     found = await asyncio.to_thread(lambda: [orders.decode(each) for key, each in documents if key != changes.KEY])
     new = later_orders(partial(orders.known, node.view), found)
+    seen = {key: node.view.revision_of(key) for key in map(_key_of, new)}
     # Lists come before their orders, or a leader would pass over the minutes that need one.
     lists = [*{each for order in new for each in lists_named(order)}]
     applied = await node.leaders.each(lambda number: ApplyJournal(number, restore.source, lists), Applied, CALL_S)
     for document in (each for key, each in documents if key == changes.KEY):
         await _take_settings(node.view, document)
-    await _store(node.view, new)
+    await _store(node.view, new, seen)
     return (*_describe(stored is not None, bool(recorded), applied, new),)
 
 
@@ -67,12 +68,16 @@ async def _take_settings(view: ClusterView, document: bytes) -> None:
         raise Unavailable("another request changed the settings just now; try again")
 
 
-async def _store(view: ClusterView, new: Sequence[Order]) -> None:
-    values = {SHARED + orders.key_of(order.epoch.number): codec.wrap(msgspec.json.encode(order)) for order in new}
-    expected = {key: view.revision_of(key) for key in values}
+async def _store(view: ClusterView, new: Sequence[Order], seen: Mapping[str, int]) -> None:
+    """Unless an order has changed since it was merged: a repeat of this request may have opened the cluster."""
+    values = {_key_of(order): codec.wrap(msgspec.json.encode(order)) for order in new}
     for batch in filter(None, batches(values)):
-        if not await view.commit({key: expected[key] for key in batch}, batch):
+        if not await view.commit({key: seen[key] for key in batch}, batch):
             raise Unavailable("another request changed the epochs just now; try again")
+
+
+def _key_of(order: Order) -> str:
+    return SHARED + orders.key_of(order.epoch.number)
 
 
 def _describe(in_store: bool, in_bucket: bool, applied: Sequence[Applied], new: Sequence[Order]) -> Iterator[str]:

@@ -23,7 +23,7 @@ from kestrel.files.slices import in_slices
 from kestrel.limits import MIB
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.windows import outline
-from kestrel.storage.bucket import PART_BYTES
+from kestrel.storage.bucket import PART_BYTES, BucketTrouble
 from kestrel.timeline.lists import file_of
 from kestrel.timeline.records import Lists
 from kestrel.topics import topic
@@ -93,7 +93,12 @@ def _journals(node: Host, cluster: str) -> list[Journal]:
 
 
 async def _read(node: Host, request: ReadJournal) -> Page:
-    where = {name: old for old in _journals(node, request.cluster) for name in await old.documents()}
+    try:
+        where = {name: old for old in _journals(node, request.cluster) for name in await old.documents()}
+    except BucketTrouble as error:
+        raise BucketTrouble(
+            f"{error}. It holds the orders since the backup; to restore without them, start the nodes without --archive"
+        ) from error
     names = [
         name for name in sorted(where) if name > request.after and journal.key_in(name).startswith(request.prefixes)
     ]

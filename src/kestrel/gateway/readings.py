@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from kestrel.cluster import holds
 from kestrel.gateway.host import Host
 from kestrel.storage.bucket import TRAFFIC
 
@@ -10,9 +11,11 @@ def readings(node: Host) -> list[tuple[str, str, float]]:
     """(name, meaning, value). Names that end in `_total` only rise."""
     wal, files, peers = node.wal, node.files, node.network.counters
     expires = node.certificates.expires if node.certificates else 0
+    is_held = bool(node.restore_lock.probation or holds.known(node.view))
     return [
         ("takeovers", "How often its replicas have replaced a silent leader.", node.replication.takeovers),
         ("certificate_expiry_timestamp_seconds", "When its certificate or authority ends. 0 without TLS.", expires),
+        ("invoices_held", "1 while a restore or a loss awaits `kestrel cluster confirm`.", is_held),
         ("log_bytes", "The size of the log's files.", wal.size),
         ("log_unsynced_bytes", "Log that is so far only in memory.", wal.unsynced_bytes),
         ("log_sync_seconds", "The recent mean time of a group commit.", wal.sync_seconds),
