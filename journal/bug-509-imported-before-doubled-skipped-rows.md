@@ -23,3 +23,4 @@
   Nothing is looked up below level 6, or by 0.5.0's loader.
 - **Test:** `tests/loading/test_unrecorded_rows.py`, with the real 0.4.0.
   `tests/known_bugs/test_509_edited_rows_that_were_skipped.py` shows the edited last row.
+- **Later:** closed by [copies of sources](an-imports-duplicates.md#sources-after-a-loss-509-510). The lookups and their tests are gone.

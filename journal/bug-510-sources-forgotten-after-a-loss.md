@@ -17,3 +17,4 @@
   File and log are the same either way, so only refusing every import that recovers lost rows would stop those. For a later restore, see [bug 961](bug-961-backup-forgot-a-lost-source.md).
 - **Test:** `tests/loading/test_unrecorded_rows.py`.
   `tests/known_bugs/test_510_forgotten_source.py` shows the unnoticed edit.
+- **Later:** closed by [copies of sources](an-imports-duplicates.md#sources-after-a-loss-509-510). The lookups and their tests are gone.

@@ -26,3 +26,4 @@
   gateways, and then `GET /v1/epochs`, which an ingest token may not read. Failing both, it stops at amounts that visibly need
   fitting, even if no sum reads them. Stopping at every number would be safe, but would refuse a plain `price` during each upgrade.
 - **Test:** `tests/loading/test_measured_columns.py` and `tests/loading/test_old_gateways.py`.
+- **Later:** replaced by [flags that say what columns hold](flags-say-what-columns-hold.md), with its tests.

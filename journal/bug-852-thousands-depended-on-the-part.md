@@ -9,3 +9,4 @@
 - **What can't be done:** a pipe is sent as it comes. If its first decimal comma follows such rows by a whole part, the import stops and names the first of them, but they are saved.
 - **Cost:** a file is read twice if all the fractions of a part have three digits after a number from 1 to 999. That was not timed.
 - **Test:** `tests/loading/test_decimal_commas.py`.
+- **Later:** replaced by [flags that say what columns hold](flags-say-what-columns-hold.md), with its tests.

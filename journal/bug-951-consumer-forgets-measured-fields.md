@@ -9,3 +9,4 @@
 - **Cost:** after a replay is cancelled, a running consumer still keeps its keys.
 - **Test:** `tests/loading/test_remembered_fields.py`.
 - **Since 0.7.0:** a restore [copies the later sums](restoring-later-orders.md), so a consumer that starts after it hears of their fields. Test: `tests/backup/test_later_sums.py`.
+- **Later:** replaced by [flags that say what columns hold](flags-say-what-columns-hold.md), with its tests.
