@@ -28,6 +28,9 @@ Only the chosen ones were built.
 
 Replacing can empty a window, so the record also has a file of emptied windows for the feed, as a replay does.
 
+My first version copied the archive again on every retry, also while another file of its minutes was absent and the recount was bound to fail. With large archives that could have filled the disks.
+It now waits for those files, and other failures pause it for 10 s to 15 minutes.
+
 ## Cost
 
 Nothing while no file is given up. A returning archive is copied once more, and the blocks that cover its minutes are written again.
@@ -37,4 +40,5 @@ A block that returns alone leaves the mark `incomplete`, since the timeline does
 
 `tests/simulator/fleet/test_given_up.py` runs whole nodes. In one story the counts of three minutes go from 0, 1, 1 to 1, 0, 1.
 `tests/storage/test_partial_copies.py` covers partial copies and the bucket, and `tests/control/test_rotten_files.py` real processes.
+`tests/slowpath/test_relisting.py` brings files back in a random order, with sums, views and click caps. It runs 4 seeds, and passed 40 once.
 The old test of bug 199 demanded a refusal for a copy outside every node's folder, which no program can see. It was replaced by these.
