@@ -1,14 +1,17 @@
 """A source is refused if its taken rows now mean something else, and only then."""
 
+import asyncio
 import json
 import subprocess
 import time
+from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from kestrel import levels
+from kestrel.loading import loader
 from tests.loading.test_sources import HEADER, load  # noqa: F401
 from tests.upgrade.conftest import install
 
@@ -68,3 +71,16 @@ def test_dropped_columns_may_not_swap_their_names_if_a_sum_reads_one(load):
     rows = [row.replace(",n", ",4,") for row in load.rows[:2]]
     assert not load.run(load.write(rows[:1], header=HEADER.replace("note", "price,floor")), *flags)
     assert "other names" in load.run(load.write(rows, header=HEADER.replace("note", "floor,price")), *flags)
+
+
+def test_a_taken_row_is_not_sent_with_an_amount_that_its_sum_would_miss(load, monkeypatch):
+    async def with_a_sum(mapping, *_):
+        return replace(mapping, summed={"note": ("click",)})
+
+    monkeypatch.setattr(loader, "with_measured_fields", with_a_sum)
+    rows = [load.rows[0].replace("n0", '"2,50"')]
+    with monkeypatch.context() as patch:
+        patch.setattr(loader.Loader, "load", lambda *_: asyncio.sleep(0))  # As if it were stopped before it sent.
+        assert not load(rows, "--amount", "note")
+    assert "pass --amount note" in load(rows) and load.clicks == 0
+    assert not load(rows, "--amount", "note") and load.clicks == 1

@@ -63,8 +63,8 @@ def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tup
     whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
     events, flawed = fitted(events, mapping, part.flaws, part.marks)
     is_known = _among(was_taken, numbers - 1)
-    for index in valid[is_known].tolist() if flawed else ():
-        flawed.pop(index, None)  # It is too late to mend it.
+    for index in valid[is_known & np.isin(events.lines[valid], [*part.flaws])].tolist():
+        flawed.pop(index, None)  # It is too late to mend the row. An unread amount needs only a flag, so that stays.
     # With --click-column a row has two events. It is taken or rejected whole, or its click could never be mended.
     flaws = {int(numbers[at]): flawed[int(valid[at])] for at in np.flatnonzero(np.isin(valid, [*flawed]))}
     is_flawed = np.isin(numbers, [*flaws])
