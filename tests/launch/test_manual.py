@@ -123,7 +123,7 @@ def test_the_upgrades_checklist_keeps_every_count(fleet: Fleet):
 
 
 def test_a_backup_is_restored_onto_machines(fleet: Fleet):
-    check, start, restore = steps("runbook.md", "Restoring a backup")
+    check, start, restore, confirm = steps("runbook.md", "Restoring a backup")
     before, token = fleet.counts(), fleet.run(["kestrel token advertiser a0"]).strip()
     fleet.run(["kestrel backup /mnt/backups/kestrel"])
     fleet.stop()
@@ -132,4 +132,5 @@ def test_a_backup_is_restored_onto_machines(fleet: Fleet):
     fleet.run(restore)
     assert fleet.counts() == before
     assert "advertiser" not in fleet.run(["kestrel token list"]).partition("\n")[2]
+    fleet.run(confirm)
     fleet.run([f"KESTREL_TOKEN={token} kestrel counts a0"])
