@@ -13,7 +13,7 @@ from kestrel.loading import offsets
 from kestrel.loading.offsets import Offsets
 from tests.cluster import event, wait_until
 from tests.loading.test_kafka import brokers, consume  # noqa: F401
-from tests.loading.test_kafka_losses import relaying, until
+from tests.loading.test_kafka_losses import overflow, relaying, until
 
 
 async def produce(brokers, numbers):  # noqa: F811
@@ -23,8 +23,7 @@ async def produce(brokers, numbers):  # noqa: F811
 async def test_a_running_consumer_goes_back_only_to_before_the_loss(brokers, tmp_path, monkeypatch):  # noqa: F811
     monkeypatch.setattr(witness, "EVERY_S", 1.0)
     await produce(brokers, range(4))
-    async with relaying(brokers, tmp_path) as run:
-        run.gateway.cluster = "f" * 12
+    async with relaying(brokers, tmp_path, cluster="f" * 12) as run:
         for first, end in (4, 100), (100, 200):
             await produce(brokers, range(first, end))
             await until(lambda end=end: brokers.committed() == end)
@@ -33,11 +32,25 @@ async def test_a_running_consumer_goes_back_only_to_before_the_loss(brokers, tmp
         assert (run.relay.totals.rewound, len(run.gateway.written)) == (100, 200)
 
 
-@pytest.mark.parametrize("logs", [1, 40, 500])
+async def test_the_next_member_goes_back_and_reports_what_kafka_has_deleted_since(brokers, tmp_path):  # noqa: F811
+    await asyncio.to_thread(brokers.produce, [event("early")], partition=0)
+    async with relaying(brokers, tmp_path, cluster="f" * 12) as run:
+        await until(lambda: brokers.committed() == 1)
+    await overflow(brokers, "events")
+    async with relaying(brokers, tmp_path, cluster="f" * 12) as run:
+        run.gateway.written.append("early")
+        await until(lambda: brokers.committed() == 201)
+        readable = len(run.gateway.written) - 1
+    async with relaying(brokers, tmp_path, cluster="0" * 12) as run:
+        await until(lambda: run.relay.totals.skipped and brokers.committed() == 201)
+        assert (len(run.gateway.written), run.relay.totals.skipped) == (readable, 201 - readable)
+
+
+@pytest.mark.parametrize("logs", [1, 40, 2000])
 @pytest.mark.parametrize("seed", range(3))
 def test_the_metadata_fits_and_a_rewind_never_falls_short(seed, logs):
     dice, history = random.Random(seed), Offsets(1, 0)
-    for second in range(1, 600 if logs < 500 else 20):
+    for second in range(1, 600 if logs < 2000 else 20):
         places = {(log, 1): second * 1000 + log for log in range(logs)}
         history.note(read_marks([marks.write("f" * 12, second * 10_000, places) + ".signature"]))
         history.durable = second
