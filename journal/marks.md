@@ -19,7 +19,10 @@ events pass the mark's position, the mark looks sound. A route also holds only t
 
 Log time does differ between the two histories. So the timeline records each place where it rose by a second or more, and a mark has a time. A mark
 from before such a pause can't name a position after it. That needs no margin, since log time never falls: a wrong clock can hide a loss, and can't
-invent one. The mark's *run* is 16 bits of the last pause's time. It only keeps a sender from replacing an old mark with a higher one of the other history.
+invent one. The mark's *run* is 16 bits of the last pause's time. It keeps a sender from replacing an old mark with a higher one of the other history.
+
+**Wrong guess.** I took the pause to come with the restart. But after a stop of over ten minutes, log time is now held back until a client confirms it, and positions are
+used meanwhile. So the leader also compares the mark's run with the one that its log has at that position.
 
 `test_snapshots_of_all_disks_are_exposed_by_a_sender[of stopped ones]` is that case, with 2,000 new events over the lost positions.
 

@@ -120,7 +120,9 @@ class Sender:
         for event in events:
             world.oracle.acknowledged(log, event, result.position)
         if result.position:
-            world.oracle.claims.append((Claim(log, result.position, result.log_time, result.run > 0), events))
+            world.oracle.claims.append(
+                (Claim(log, result.position, result.log_time, result.run, result.run > 0), events)
+            )
         world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
         if any(outcomes):
             while await self._insist(number, Archived(log, result.position)) < result.position:

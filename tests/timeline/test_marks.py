@@ -58,7 +58,8 @@ def test_exactly_the_claims_of_a_discarded_history_are_lost(seed):
     for _ in range(8):
         for _ in range(dice.randint(1, 6)):
             steps.append((now := now + dice.choice([0, 50, 600, 600, 600, 2000]), dice.randint(1, 30)))
-            claims[Claim(0, grown(*steps).position, T + now + dice.randint(0, 400))] = steps[:]
+            then = grown(*steps)
+            claims[Claim(0, then.position, T + now + dice.randint(0, 400), pauses.run_of(then.pauses))] = steps[:]
         steps, now = steps[: dice.choice([len(steps), dice.randint(1, len(steps))])], now + dice.randint(3000, 9000)
         steps += [(now, -(2**32))] if dice.random() < 0.5 else []
         steps.append((now, dice.randint(1, 100)))
@@ -73,6 +74,13 @@ def test_a_range_of_lost_cursors_proves_no_loss_of_the_homes_own_events():
     assert [loss.is_certain for loss in losses(timeline, claims)] == [False, True, False]
 
 
+def test_a_loss_is_noticed_while_log_time_is_held_back_after_a_long_stop():
+    kept, lost = (grown(*steps) for steps in ([(0, 50)], [(0, 50), (5000, 10)]))
+    claims = [Claim(0, each.position, each.time, pauses.run_of(each.pauses)) for each in (kept, lost)]
+    for later in [(0, 100)], [(0, 100), (86_400_000, 1)]:
+        assert [loss is None for loss in losses(grown((0, 50), *later), claims)] == [True, False]
+
+
 def test_level_6_records_no_pause():
     assert not grown((0, 1), (9000, 1), level=6).pauses
 
@@ -81,7 +89,7 @@ def test_a_long_pause_outlasts_many_short_ones_for_a_week():
     found = (long := Pause(1, T, 60_000),)
     for hour in range(1, 7 * 24 + 2):
         assert long in found and len(found) <= pauses.MOST
-        found = pauses.with_pause(found, Pause(hour, T + hour * 3_600_000 - 1, 1500))
+        found = pauses.with_pause(found, hour, T + hour * 3_600_000 - 1, 1500)
     assert long not in found
 
 

@@ -82,7 +82,7 @@ class Marks:
         if mark.cluster not in (own, *sources) or any(home_of(each.log) >= len(self._wanted) for each in mark.places):
             return None
         is_proof = mark.cluster == own and self._signer.verify(text) is not None
-        return [Claim(log, position, mark.time, is_proof and run > 0) for log, run, position in mark.places]
+        return [Claim(log, position, mark.time, run, is_proof and run > 0) for log, run, position in mark.places]
 
     def _ask(self, home: int, claims: set[Claim]) -> _Lost:
         """The answer comes from a question that is sent after this call."""

@@ -10,7 +10,7 @@ from kestrel.cluster import holds
 from kestrel.log.candidate import LEAST_SKIP
 from kestrel.partition.host import Host
 from kestrel.partition.partition import Partition
-from kestrel.timeline.pauses import Pauses, run_of
+from kestrel.timeline.pauses import Pauses, contradiction, run_of
 from kestrel.timeline.stripes import Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_time
@@ -23,6 +23,7 @@ class Claim(Struct, frozen=True, array_like=True, gc=False):
     log: int
     position: int
     time: int
+    run: int = 0
     is_proof: bool = False
     """This very cluster signed the mark, at level 7. Only such a mark may raise an alarm."""
 
@@ -81,9 +82,8 @@ def _loss_in(claim: Claim, lost: Iterable[tuple[int, int]], pauses: Pauses, end:
     for after, before in lost:
         if after < claim.position < before:
             return Loss(after)
-    for pause in pauses:
-        if pause.position <= claim.position and claim.time < pause.time:
-            return Loss(pause.position - 1)
+    if (at := contradiction(pauses, claim.position, claim.time, claim.run)) is not None:
+        return Loss(max(0, at - 1))
     return Loss(0) if claim.position > end else None
 
 

@@ -146,7 +146,6 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     through = max(after, end.position)
     # A home that has forgotten a step has gone back, even if nothing else shows it.
     dropped = request.stripe.lost_by_dropping(state.timeline.archived)
-    pauses = tuple(each for each in state.timeline.pauses if each.position <= through)
     stretch = Stretch(
         partition.number,
         after,
@@ -158,7 +157,7 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
         broken=broken or bool(dropped),
         late_hours=state.late_hours(start.position, through),
         is_trusted=bool(partition.lost_until) and state.timeline.level >= 7,
-        pauses=() if pauses == request.stripe.pauses else pauses,
+        pauses=() if state.timeline.pauses == request.stripe.pauses else state.timeline.pauses,
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)

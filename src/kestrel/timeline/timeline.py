@@ -107,8 +107,7 @@ class Timeline(Prefix):
         if self.lost and not self.lost_at and self.level >= 6:
             self.lost_at = entry.time
         if entry.time - self.time >= pauses.LEAST_MS and self.level >= 7:
-            pause = pauses.Pause(entry.position, entry.time, entry.time - self.time)
-            self.pauses = pauses.with_pause(self.pauses, pause)
+            self.pauses = pauses.with_pause(self.pauses, entry.position, entry.time, entry.time - self.time)
         self.position, self.time = entry.last, entry.time
         if is_skip:
             stripes.undo_openings(self, entry.position - 1)
