@@ -49,6 +49,6 @@ The first version also marked bytes that are nothing like a frame. `test_torn_wr
 Both disks may zero a sector of that batch, cut it off, or garble a whole header. Then they hold the very bytes that a power cut just before the sync leaves, and that must end by itself.
 A frame that has a sector of zeros of its own passes too. A mark with a second sync would tell these apart, at the price of two syncs in a row for every commit.
 It was not built: disks that forget their last synced write would forget that mark first.
-`tests/known_bugs/test_012_nothing_remembers_a_commit.py` shows the rest, and is expected to fail.
+The rest had a test that was expected to fail. It went when the log's mark came to be synced.
 
 **Later:** that reasoning was wrong, and [the second sync](second-sync.md) was built. It replaced `log/torn` and `garbled`.

@@ -100,7 +100,8 @@ def test_the_hunt_for_a_click_farm(shell):
 def test_the_curl_examples(shell):
     output = shell(["kestrel up --dir data\n", *examples("docs/api.md", "sh")])
     (sent,) = (json.loads(line) for line in output.splitlines() if line.startswith('{"saved":') and "pending" in line)
-    assert sent | {"receipt": ""} == json.loads(examples("docs/api.md", "json")[1]) | {"receipt": ""}
+    opaque = {"receipt": "", "mark": ""}
+    assert sent["mark"] and sent | opaque == json.loads(examples("docs/api.md", "json")[1]) | opaque
     assert "data: " in output and '"position"' in output
 
 
