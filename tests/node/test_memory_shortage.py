@@ -37,7 +37,7 @@ def use_for_ever(store):
 
 async def start_large_job(pool, lane):
     job = asyncio.ensure_future(pool.run(lane, use_for_ever))
-    await until(lambda: any(each.lane == lane and each.returnable > JOB_BYTES for each in pool.footprints()))
+    await until(lambda: any(each.lane == lane and each.returnable > 0.9 * JOB_BYTES for each in pool.footprints()))
     return job
 
 
@@ -70,6 +70,15 @@ async def test_idle_workers_go_first_then_background_jobs_then_steps_and_senders
     with pytest.raises(JobKilled):
         await step
     assert not guard.is_short
+
+
+async def test_a_job_that_holds_little_goes_on(pool):
+    guard, pid = MemoryGuard(pool, lambda: 0), await pool.run("compact", compute, 0)
+    job = asyncio.ensure_future(pool.run("compact", compute, 0.5))
+    await until(lambda: pool.footprints()[0].is_busy)
+    await guard.look(0.0)
+    await guard.look(0.1)
+    assert await job == pid
 
 
 async def test_the_step_worker_returns_what_it_has_freed_and_stays(pool):

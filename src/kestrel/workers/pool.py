@@ -65,6 +65,7 @@ BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "ids", "lists", "compact", "audit")
 KEPT_LANES = ("step", "read", "rules")
 """Live work needs what their processes hold, so those stay even when memory is short."""
 RESTING_S = 30.0
+"""For so long, what a process held between two jobs is taken for what it needs."""
 PREPARE_EVERY_S = 5.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
@@ -101,6 +102,8 @@ class _Process:
         self.meter = meter
         self.has_answered = self.ended = False
         self.used = time.monotonic()
+        self.inherited = heap_bytes(child.pid)
+        """What it shares with the fork server."""
         self.resting = 0, float("-inf")
         """What it held just after its last `release`, and when."""
         self._replies: deque[asyncio.Future[list[bytes]]] = deque()
@@ -211,7 +214,7 @@ class _Worker:
 
     def footprint(self, process: _Process) -> Footprint:
         resting, since = process.resting
-        kept = resting if time.monotonic() < since + RESTING_S else 0
+        kept = resting if time.monotonic() < since + RESTING_S else process.inherited
         return Footprint(self.lane, process.busy, max(0, heap_bytes(process.child.pid) - kept))
 
     async def release(self) -> None:

@@ -20,6 +20,8 @@ from kestrel.workers.pool import Workers
 logger = logging.getLogger(__name__)
 
 LAST_BYTES = FREE_MEMORY_BYTES // 4
+SMALL_JOB_BYTES = 32 * MIB
+"""Killing such a job would gain little, and a long one, such as a join of archives, might never end."""
 FASTEST_GROWTH_PER_S = 2048 * MIB
 """Looking takes a millisecond, so a node looks again only when its spare memory could have been used up."""
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
@@ -64,10 +66,8 @@ class MemoryGuard:
         return is_due or bool(idle)
 
     def _kill_a_job(self, free: int) -> None:
-        busy = [each for each in self._workers.footprints() if each.is_busy]
-        # A process whose job holds little would come back as large as it is, and have to rebuild what it held.
-        others = [each for each in busy if free < LAST_BYTES < each.returnable]
-        if jobs := [each for each in busy if each.is_background] or others:
+        large = [each for each in self._workers.footprints() if each.is_busy and each.returnable > SMALL_JOB_BYTES]
+        if jobs := [each for each in large if each.is_background] or (large if free < LAST_BYTES else []):
             lane = max(jobs, key=lambda each: each.returnable).lane
             logger.warning("only %d MiB of memory are free, so the job in the %s lane is killed", free // MIB, lane)
             self._workers.end(lane)
