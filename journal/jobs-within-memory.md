@@ -40,7 +40,17 @@ What the step worker needs without jobs is measured, not estimated: a job that o
 Three nodes and one partition, on a shared machine with a load of 25 to 47 on 32 cores. Each is one run. The caps were imitated: nodes saw a control
 group's files, and a script killed the largest process of a node that was over its cap. No real control group was used.
 
-RUNS
+| Run | Cap, MiB | Largest node with its workers, MiB | Jobs shed; processes over the cap | Live requests refused |
+|---|---|---|---|---|
+| 60 million short rows of one advertiser: import, replay with a view, audit | 1,024 | 808 | 2; 0 | 0 of 1,936 |
+| The same, spread over three stripes | 1,024 | 715 | 0; 0 | 0 of 1,201 |
+| 110 million of 36 advertisers, beside 50,000 live events/s | 1,620, as the guide asks | 1,476 | 1; 0 | 0 of 11,111 |
+| A million campaigns, 10 million events, a view: 0.6.0 | 2,048 | 1,516 | 0; 0 | 0 of 274 |
+| The same now. The replay took 22 s, against 27. | 2,048 | 825 | 0; 0 | 0 of 270 |
+| A million campaigns in each of 30 minutes, all blocked, with a sum and a view. The replay took 372 s. | 2,048 | 1,812 | 1; 0 | 0 during the replay |
+
+The first and the last run came before the change to credit. The three bugs' own scripts held three times in three; in that of 1027 a node took 1,073 MiB at most.
+The report of 31 killed processes in a replay of a million campaigns came without its script, and 0.6.0 lost none in mine.
 
 The comparison by itself, in CPU seconds and peak MiB, with the old and the new code running side by side:
 
@@ -53,7 +63,8 @@ The comparison by itself, in CPU seconds and peak MiB, with the old and the new 
 So a million changed campaigns with a sum cost 15% more time. With fewer than 131,072 keys there is one pass, as before.
 
 From 4 GiB on, replay tasks are planned as before. `python -m benchmarks.steps --minutes 2` wrote the same 32.80 bytes an event before and after.
-HISTORY
+`python -m benchmarks.history months --events 4e6 --shuffled` ended with the same 35.50 bytes an event in 12 archives. Its replay with four rules ran at 5.4 million
+events per CPU-second before and 5.7 after, which is within the noise. Closed-to-exact time was not measured.
 
 ## Wrong guesses
 
@@ -62,6 +73,11 @@ HISTORY
   cut everybody's credit, and no advertiser stood out to take the blame. Now only events that came on time count towards that cut, and 0 of 498 were refused.
   The price: the backlog of one advertiser's import now reaches the point where everybody's late events are refused sooner.
 - **Dropping a quarter of the comparison's keys at a time,** by parsing each key, was 16 of 58 profiled seconds. It now drops half, by bisection.
+
+## Not kept
+
+**Gateways that blame late events first when credit is short** (`ingest/neighbours.py`). It was built and passed its test. But once an import's backlog cut no credit, no run
+had a live event refused without it, also not one of the importing advertiser. It would matter if an import made the leader itself fall behind, so that credit is cut for its waits.
 
 ## Limits
 
