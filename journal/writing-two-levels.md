@@ -27,7 +27,7 @@ The same gate serves level 7. Each new stripe of an upgraded cluster begins at t
 | Option | Outcome |
 |---|---|
 | Trust the operator | One machine that is restarted by habit would end the running cluster, and the way back with it. |
-| Does anything listen at a member's address? | Landed first, and was wrong. A copy could not be opened beside its original, which is how people rehearse an upgrade. |
+| Does anything listen at a member's address? | Landed first, and was wrong. Within ten minutes, 0.4.0's stored folder was refused because another test had its port. And a copy could not be opened beside its original, which is how people rehearse an upgrade. |
 | **The claim that guards a node's name** | Chosen. The old node admits it only if it is in its own store. Releases before 0.4.0 know no claims, so any node of their protocol counts. |
 
 A paused or cut-off node is not seen. `test_full_stop.py` wakes two such nodes of 0.4.0 and of 0.5.0 after the rise: they are refused by name, and nothing confirmed is lost.
@@ -51,3 +51,20 @@ Reading how a field of level 7 could reach 0.6.0 showed four ways that nothing c
 | `test_shapes.py` saw neither format numbers, nor structs given to a bare `decode`, such as invoices. | It sees both. On its first run it found the log's new mark, which 0.6.0 turned out to read. |
 
 Still unseen: a new value of an old field, a new key in the metadata store, and a format whose number was not raised.
+
+To test the guard, I added an unmarked field to `Prefix`, an unmarked topic, a format of blocks and a kind of frame. It caught all four.
+
+## The upgrade under traffic
+
+Its [one failure in CI](proving-chance-failures.md#the-upgrade-under-traffic) left no output, and **its cause is still not proven.**
+
+| Suspect | Finding |
+|---|---|
+| [Bug 622](bug-622-trimming-dropped-old-fields.md) | It garbled replies to older nodes, could keep `cluster wait` from passing, and failed another test by chance. It was in the source from `7d23006b` to `644bb3be`, and the failure was recorded between the two, in `934ad0c9`. But six runs on a commit that had it passed. |
+| A bug of 0.4.0, such as [rates set twice](bug-453-rates-set-twice.md) | The test ran that release unpatched, through restarts. Not provoked. It no longer runs 0.4.0. |
+| A tripwire that no node reaches, so that the check waits for ever | By reading, all three nodes would have to be killed between a rename and the next line, at two different kills. Too unlikely. |
+| The check asks once for the 409 after going back, and once for each node's status | A gateway that takes 10 s would fail it. Not seen, so the check is unchanged. |
+
+From 0.6.0, the same load and seed passed 7 runs of 7 at load averages of 10 to 57, three of them on two shared cores. On one shared core, a run was cut off after 700 s, with the upgrade finished and no verdict.
+With partitions resized during the upgrade it passed 2 of 2. Two runs with all ordinary faults failed only on sums, since the check expected nine places of sums that 0.6.0 had declared.
+Their records pass the check as `b34f6a11` mended it.

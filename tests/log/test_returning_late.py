@@ -5,7 +5,6 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.log.messages import SwapRoute
 from kestrel.log.replica import Replica
 from kestrel.log.route import Witness
@@ -44,7 +43,6 @@ class Trio:
 
     def start(self, name, run, log=None):
         self.replicas[name] = Replica(name, name + run, log or self.replicas[name].log, self.route, self.now(name))
-        self.replicas[name].level = levels.NEWEST
 
     def snapshot(self, name):
         """Returns a function that goes back to it."""

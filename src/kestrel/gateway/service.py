@@ -93,7 +93,6 @@ class Front:
             logs=spreading.logs,
             take_refused=spreading.take_refused,
             note_offer=node.efforts.note_offer,
-            level=lambda: view.level,
             read_types=self._types.read,
         )
         self._ingest = Ingest(

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kestrel import levels, metrics, times
+from kestrel import metrics, times
 from kestrel.counting.decode import Chunk
 from kestrel.counting.routing import Logs
 from kestrel.http.api import Exchange
@@ -47,7 +47,6 @@ class Context(NamedTuple):
     logs: Callable[[], Logs | None] = lambda: None
     take_refused: Callable[[PartitionBatch, Result], bool] = lambda batch, result: False
     """Says whether the batch has met a resize, and goes on to other logs."""
-    level: Callable[[], int] = lambda: levels.PREVIOUS
     note_offer: Callable[[int, int, bool], None] = lambda log, size, is_refused: None
     read_types: Callable[[], TypesRead] = already
     cluster: str = ""

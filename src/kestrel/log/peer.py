@@ -11,7 +11,7 @@ MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
 """Sent but not yet synced. A slow peer holds no more than this of anyone's memory."""
 SNAPSHOT_BYTES = 240 << 20
-"""A larger one would not fit in a message. Only below level 6 can a checkpoint hold that many open counts."""
+"""A larger one would not fit in a message. Only a checkpoint from below level 6 can be that large."""
 CATCH_UP_S = 2.0
 
 

@@ -10,7 +10,6 @@ import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, Progress
@@ -90,8 +89,6 @@ class Replica:
         """Set by the host: this node is able to lead."""
         self.grace_s = 0.0
         """Set by the host: what it asks of its followers while it leads."""
-        self.level: int = levels.PREVIOUS
-        """Set by the host: the cluster's."""
         self.whole_until: int | None = None
         """Set by the host of a log with stripes: the events saved by this log time are in files that it has published.
 

@@ -431,7 +431,6 @@ class Partition:
     def _brief(self, replica: Replica) -> None:
         """The timeline may trail the log, so the log may have stripes that only the published layout shows."""
         timeline = self.timeline
-        replica.level = timeline.level
         if timeline.spread.serials or layouts.concern(self.node.view.documents, self.number):
             replica.whole_until = timeline.archived_time
         if replica.candidate and is_stripe(self.number):
