@@ -110,16 +110,19 @@ def main() -> None:
     parser.add_argument("--dir")
     parser.add_argument("kinds", nargs="*", default=KINDS)
     args = parser.parse_args()
-    target = ["--dir", args.dir, "--json"] if args.dir else ["--dry-run"]
+    target = ["--dir", str(Path(args.dir).absolute()), "--json"] if args.dir else ["--dry-run"]
     with tempfile.TemporaryDirectory() as folder:
         for kind in args.kinds:
             path = Path(folder, "events")
             flags = write(kind, make_ndjson(args.events, args.days, time.time_ns()), path)
+            rejected = args.events // 1000 if "ragged" in kind else 0
             before, began = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
             command = [sys.executable, "-m", "kestrel", "import", str(path), *flags, *target]
-            done = subprocess.run(command, check=True, stdout=subprocess.PIPE if args.dir else subprocess.DEVNULL)
+            done = subprocess.run(
+                command, check=not rejected, cwd=folder, stdout=subprocess.PIPE if args.dir else subprocess.DEVNULL
+            )
             seconds, after = time.monotonic() - began, resource.getrusage(resource.RUSAGE_CHILDREN)
-            if args.dir and json.loads(done.stdout)["saved"] != args.events:
+            if args.dir and json.loads(done.stdout)["saved"] != args.events - rejected:
                 sys.exit(f"{kind}: {done.stdout.decode()}")
             cpu = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
             print(f"{kind:<18}{args.events / seconds:>12,.0f} events/s{args.events / cpu:>12,.0f} per CPU-second")

@@ -77,6 +77,25 @@ def test_a_column_reaches_its_field_or_the_file_is_refused_with_the_flag_that_me
     assert load(columns, summed={}, viewed=(), **flags) == (events, reasons)
 
 
+@pytest.mark.parametrize("name", ["Win Price (EUR)", "winPrice [$]", "Win price €"])
+def test_a_unit_in_its_name_does_not_hide_a_column_from_its_sum(load, name):
+    with pytest.raises(Invalid, match="pass --amount 'winPrice="):
+        load({name: ["2.5"]})
+    assert measured(load({name: ["2.5"]}, amounts={"winPrice": name})[0]) == [(2.5, None)]
+
+
+def test_a_table_may_not_have_two_columns_for_one_sum(tmp_path):
+    (path := tmp_path / "log.csv").write_text("id,type,advertiser,campaign,time,winPrice,winPrice\n")
+    with pytest.raises(Invalid, match="two columns are named winPrice"):
+        list(Source(str(path), Layout(), MEASURED).parts())
+
+
+def test_a_decimal_comma_needs_its_column_named_and_that_name_may_have_a_comma(read):
+    table = "id;type;advertiser;campaign;time;Cost, EUR\ne;click;a;c;1799064000000;3.000\n"
+    assert "add --amount" in read(table, "--decimal=comma").message
+    assert read(table, "--decimal=comma", "--amount=price=Cost, EUR").events[0]["price"] == "3000"
+
+
 def test_other_columns_keep_their_exact_names(load):
     (event,), _ = load({"winPrice": ["0.0000125"], "WINPRICE": ["3"], "User Score": ["x"]}, summed={}, viewed=())
     assert (event["winPrice"], event["WINPRICE"], event["User Score"]) == ("0.0000125", "3", "x")

@@ -3,15 +3,21 @@
 import json
 import random
 import time
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from kestrel.cli.main import main
+from kestrel.client.transport import Reply, Transport
 from kestrel.errors import Conflict
-from kestrel.sources import stored
-from kestrel.sources.keys import verdicts
-from kestrel.sources.wire import KEY, Reading, Verdict
+from kestrel.loading.rows import Events
+from kestrel.names import partition_of
+from kestrel.sources import lookups, stored
+from kestrel.sources.keys import keys_of, verdicts
+from kestrel.sources.wire import KEY, Question, Reading, Verdict, Verdicts
 from tests.cluster import event
 from tests.loading.test_sources import Importer, load  # noqa: F401
 
@@ -20,10 +26,10 @@ from tests.loading.test_sources import Importer, load  # noqa: F401
 HEADER = "id,type,advertiser,campaign,time,user,price\n"
 
 
-def run(load, rows, *flags):
+def run(load, rows, *flags, command="import"):
     """Each row is an id, campaign, time, user and price. Returns the exit status, the summary and the messages."""
     lines = [f"{id},click,{load.name},{','.join(map(str, rest))}\n" for id, *rest in rows]
-    status = main(["import", load.write(lines, header=HEADER), "--json", *flags])
+    status = main([command, load.write(lines, header=HEADER), "--json", *flags])
     out, err = load._capsys.readouterr()
     return status, json.loads(out or "{}"), err
 
@@ -45,6 +51,52 @@ def test_a_row_with_an_earlier_events_id_is_a_duplicate_and_fails_if_it_differs(
         assert outcome(load, others) == (1, duplicates, 3)
     rejects = (load.folder / "log.csv.rejects.ndjson").read_text().splitlines()
     assert [json.loads(each)["line"] for each in rejects] == [2, 3, 4] and load.clicks == 4
+
+
+@pytest.mark.parametrize("words", [["send"], ["import", "--no-wait"]])
+def test_a_run_that_does_not_wait_still_fails_on_another_event_with_the_same_id(load, words):
+    for campaign, differing in ("c", 0), ("d", 1):
+        status, summary, _ = run(load, [(1, campaign, load.minute, "", "")], *words[1:], command=words[0])
+        assert (status, summary["differing"]) == (differing, differing)
+
+
+@pytest.mark.parametrize(
+    ("kind", "first", "second", "verdict"),
+    [
+        ("click", "2500000.01", "2500000.02", Verdict.OTHER),
+        ("click", "7", "0", Verdict.OTHER),
+        ("click", None, "7", Verdict.OTHER),
+        ("click", "7", None, Verdict.SAME),
+        ("click", "0.3", 0.1 + 0.2, Verdict.SAME),
+        ("impression", "7", "8", Verdict.SAME),
+    ],
+)
+def test_an_amount_differs_if_its_sum_would(kind, first, second, verdict):
+    lines = [json.dumps(event("e", type=kind, price=price)) + "\n" for price in (first, second)]
+    columns = Events(np.arange(2), pa.array(lines)).decoded().columns
+    keys = keys_of(columns, np.zeros(2, np.uint64), {"price": ("click",)})
+    assert verdicts(keys[1:], keys[:1], 5).tolist() == [verdict]
+
+
+def test_one_answer_reads_a_bounded_part_of_the_archive():
+    files = [SimpleNamespace(start=start, rows=lookups.SEARCHED_ROWS // 2) for start in (0, 0, 0, 10, 20, 30, 40)]
+    keys = np.array([(1, 60_000 * minute, 0, 0, 0) for minute in (5, 29, 30, 45)], KEY)
+    part = lookups._first_part(Question(0, 1, [], keys.tobytes()), SimpleNamespace(select=lambda *_: files))
+    assert part.keys == keys[:2].tobytes()
+
+
+def test_a_loader_asks_again_about_the_rows_that_an_answer_leaves_out(load, monkeypatch):
+    async def call(transport, request, *more, real=Transport.call):
+        reply = await real(transport, request, *more)
+        if request.path == "/v1/imports/originals":
+            first = msgspec.convert(reply.json(), Verdicts).rows[:1]
+            return Reply(reply.gateway, 200, msgspec.json.encode(Verdicts(first)), 0)
+        return reply
+
+    rows = [(n, "c", load.minute - n, "", "") for n in range(7)]
+    assert outcome(load, rows[:6]) == (0, 0, 0)
+    monkeypatch.setattr(Transport, "call", call)
+    assert outcome(load, [(n, "cd"[n % 2], *rest) for n, _, *rest in rows]) == (1, 6, 3)
 
 
 def test_rows_of_one_run_are_compared_without_a_cluster(read):
@@ -84,6 +136,16 @@ def test_a_file_is_refused_if_its_times_are_read_in_another_way(load):
         assert status and "was imported with --" in error and load.clicks == 3
     assert outcome(load, rows, "--tz=UTC", "--time-format=%F %T") == (0, 3, 0)
     assert outcome(load, rows, "--tz=+00:07", "--count-again") == (0, 0, 0) and load.clicks == 6
+
+
+def test_a_file_is_recognized_although_its_first_row_was_rejected_for_its_time(load):
+    count, day = len(load.cluster.status()["partitions"]), time.gmtime(load.minute // 1000 - 3 * 86_400)
+    other = next(name for n in range(99) if partition_of(name := f"a{n}", count) != partition_of(load.name, count))
+    date, times = time.strftime("%Y-%m-%d", day), ("00:30 00", "01:07 00")
+    rows = [f"1,click,{name},c,{date} {at},,\n" for name, at in zip((other, load.name), times, strict=True)]
+    words = ["import", load.write(rows, header=HEADER), "--tz=UTC"]
+    assert main([*words, "--time-format=%F %M:%H %S"]) == 1 and "1 row rejected" in load._capsys.readouterr().err
+    assert main([*words, "--time-format=%F %H:%M %S"]) == 1 and "was not sent" in load._capsys.readouterr().err
 
 
 def test_a_partition_remembers_its_latest_files(monkeypatch):

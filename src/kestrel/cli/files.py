@@ -168,8 +168,7 @@ def _field(name: str) -> str:
 
 
 def _named_columns(items: Sequence[str], flag: str) -> dict[str, str]:
-    given = (item for each in items for item in each.split(","))
-    pairs = [_pair(item if "=" in item else f"{item}={item}", flag, "price") for item in given]
+    pairs = [_pair(item if "=" in item else f"{item}={item}", flag, "price") for item in items]
     if len({_field(name) for name, _ in pairs}) < len(set(pairs)):
         raise Invalid(f"{flag} names a field twice; keep one")
     return {_field(name): column for name, column in pairs}
@@ -197,6 +196,8 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
             raise Invalid(f"--value names {name}:{old} twice; keep one")
     if args.clean and args.verbatim:
         raise Invalid("--clean and --verbatim contradict each other; keep one")
+    if args.decimal == "comma" and not args.amount:
+        raise Invalid("--decimal comma applies only to the columns that --amount names; add --amount FIELD")
     columns = {_field(name): tuple(names.split("+")) for name, names in pairs}
     amounts, keys = _named_columns(args.amount, "--amount"), _named_columns(args.key, "--key")
     for name, column in (amounts | keys).items():

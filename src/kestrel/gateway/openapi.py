@@ -131,7 +131,11 @@ OPERATIONS = {
         "Compare imported rows with the earlier events that have their ids",
         record(rows=TEXT),
         body=record(
-            partition=COUNT, through=COUNT, advertisers=array(TEXT), keys=TEXT, optional={"summed": array(TEXT)}
+            partition=COUNT,
+            through=COUNT,
+            advertisers=array(TEXT),
+            keys=TEXT,
+            optional={"summed": mapping(array(TEXT))},
         ),
     ),
     "GET /v1/counts": Operation(

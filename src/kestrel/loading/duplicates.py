@@ -43,8 +43,8 @@ class Duplicates:
         """The file, line and id of the first few that repeat a row of this run."""
         self.is_complete = True
         """False once ids were forgotten, to bound memory."""
-        self.summed: tuple[str, ...] = ()
-        """The fields whose amounts are compared."""
+        self.summed: dict[str, tuple[str, ...]] = {}
+        """The fields whose amounts are compared, and for which types."""
         self.held = 0
         self._files: dict[str, int] = {}
         self._sent: list[Sent] = []

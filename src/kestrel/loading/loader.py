@@ -50,7 +50,6 @@ class Loader:
         self._claimant: Claimant | None = None
         self._named: dict[str, Source] = {}
         self._count_again = count_again
-        self._waits = False
         self.screen = Screen(lambda request: client.transport.call(request, patience))
         self.rejects = rejects
         self.claiming = False
@@ -77,7 +76,7 @@ class Loader:
         with suppress(Conflict, NotFound):  # The upgrade to level 7 is not finished.
             self.screen.partitions = (await self._get("/v1/imports"))["partitions"]
         await self._learn_fields(sources)
-        self._duplicates.summed = tuple(sources[0].mapping.summed)
+        self._duplicates.summed = sources[0].mapping.summed
 
     async def _learn_fields(self, sources: Sequence[Source]) -> None:
         mapping = await with_measured_fields(sources[0].mapping, self._client.transport, self._patience)
@@ -104,7 +103,7 @@ class Loader:
             source.bytes_read = 0
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
-        self._next, self._waits = (0, from_line), wait
+        self._next = (0, from_line)
         async with task_group() as tasks:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
@@ -116,10 +115,8 @@ class Loader:
                 following.cancel()
 
     async def _compare(self) -> None:
-        """Only a run that waits asks about earlier events, since the cluster must read their minutes."""
         if sent := (duplicates := self._duplicates).take():
-            is_asked = self._waits and self.screen.partitions
-            found = await self.screen.verdicts(sent, duplicates.summed) if is_asked else None
+            found = await self.screen.verdicts(sent, duplicates.summed) if self.screen.partitions else None
             duplicates.judge(sent, found, self.rejects)
 
     async def _follow_receipts(self) -> None:
@@ -163,8 +160,7 @@ class Loader:
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
-            if self._waits:
-                await self.screen.learn_for(decoded.columns)
+            await self.screen.learn_for(decoded.columns)
             parcel = Parcel(bytes(batch.ndjson), len(lines))
             try:
                 delivery = await parcel.deliver(self._client.transport, self._patience)
@@ -175,7 +171,7 @@ class Loader:
                 source.name, lines, decoded, rejected := [each.index or 0 for each in delivery.rejected]
             )
             if source.mapping.summed or source.mapping.viewed:
-                await self.screen.note_uncovered(decoded.without(rejected))
+                self.screen.note_uncovered(decoded.without(rejected))
             if self._claimant and rejected and not parcel.in_doubt:
                 columns, valid, _ = decoded
                 self._claimant.note_rejected(source, columns.text("id").to_arrow().filter(np.isin(valid, rejected)))

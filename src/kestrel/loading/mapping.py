@@ -182,8 +182,10 @@ class Mapping:
                 f"no column is named {' or '.join(missing)} {where}, which has {', '.join(map(shown, names[:30]))}; "
                 + advice_on(missing)
             )
-        if twice := sorted(key for key in {*self.read_keys, *self.renamed} if keys.count(key) > 1):
-            raise Invalid(f"two columns are named {twice[0]} {where}; rename one")
+        twice = [key for key in {*self.read_keys, *self.renamed} if keys.count(key) > 1]
+        twice += [name for name in self.measured - {*self.columns, *self.constants} if names.count(name) > 1]
+        if twice:
+            raise Invalid(f"two columns are named {min(twice)} {where}; rename one")
 
     def kept_name(self, name: str, keys: Collection[str]) -> str:
         """The name under which an unmapped column is kept. It must not be a field's, or among its row's other keys."""

@@ -1,5 +1,6 @@
 """What passes between the stages of an import. Every row keeps the number of its line in the file."""
 
+import re
 import unicodedata
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -157,8 +158,8 @@ def column_key(name: str) -> str:
 
 
 def measure_key(name: str) -> str:
-    """The same for a field of a sum or view, which may be in camel case: `Win Price` is `winPrice`."""
-    return column_key(name).replace("_", "")
+    """The same for a field of a sum or view, whatever its case and unit: `Win Price (EUR)` is `winPrice`."""
+    return re.sub(r"\(.*\)|\[.*\]|[\W_]", "", key := column_key(name)) or key
 
 
 def distinct_keys(names: Sequence[str]) -> list[str]:

@@ -1,7 +1,7 @@
 """Asks each advertiser's own partition what only it knows about an import's rows."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
 from hashlib import sha256
 
 import msgspec
@@ -61,8 +61,7 @@ class Screen:
         if len(self._asked) < self.partitions:
             await self.learn(np.unique(partitions_of(events.text("advertiser"), self.partitions)).tolist())
 
-    async def note_uncovered(self, events: Columns) -> None:
-        await self.learn_for(events)
+    def note_uncovered(self, events: Columns) -> None:
         if self.partitions and any(each.gaps for each in self._asked.values()):
             homes, types = partitions_of(events.text("advertiser"), self.partitions), events.to_arrow(("type",))["type"]
             for home in np.unique(homes).tolist():
@@ -78,7 +77,7 @@ class Screen:
             return False
         fixed = [source.mapping.constants.get(name) for name in ("advertiser", "type", "time")]
         ways = source.mapping.time.ways() | {f"line {events.lines[valid[0]]} at": format_time(int(columns.time[0]))}
-        home = partition_of(columns.text("advertiser").to_arrow()[0].as_py(), self.partitions)
+        home = partition_of(await asyncio.to_thread(source.first_advertiser), self.partitions)
         file = sha256(source.first_row + msgspec.json.encode(fixed)).digest()[:16]
         reading = Reading(home, file, ways, int(columns.time.min()), int(columns.time.max()), replaces)
         try:
@@ -87,18 +86,21 @@ class Screen:
             raise Conflict(f"{source.name} was not sent: {error}") from error
         return bool(reply.json()["noted"])
 
-    async def verdicts(self, sent: Sent, summed: Sequence[str]) -> np.ndarray:
+    async def verdicts(self, sent: Sent, summed: dict[str, tuple[str, ...]]) -> np.ndarray:
         """How each row compares with the events that the cluster had before this run."""
 
         async def ask(home: int) -> None:
             own = await asyncio.to_thread(
                 lambda: (rows := np.flatnonzero(homes == home))[times[rows].argsort(kind="stable")]
             )
-            for some in np.split(own, range(KEYS_IN_LOOKUP, len(own), KEYS_IN_LOOKUP)):
+            size = KEYS_IN_LOOKUP
+            while len(some := own[:size]):
                 names = advertisers.take(np.flatnonzero(np.bincount(codes[some]))).to_pylist()
-                question = Question(home, self._asked[home].position, names, sent.keys.take(some).tobytes(), [*summed])
+                question = Question(home, self._asked[home].position, names, sent.keys.take(some).tobytes(), summed)
                 request = Request("POST", "/v1/imports/originals", body=msgspec.json.encode(question), silence=LOOKUP_S)
-                found[some] = np.frombuffer(msgspec.convert((await self.call(request)).json(), Verdicts).rows, np.uint8)
+                rows = np.frombuffer(msgspec.convert((await self.call(request)).json(), Verdicts).rows, np.uint8)
+                found[some[: len(rows)]] = rows
+                own, size = own[len(rows) :], min(KEYS_IN_LOOKUP, 4 * len(rows))
 
         advertisers, codes = sent.advertisers.dictionary, sent.advertisers.indices.to_numpy()
         homes = np.array([partition_of(name, self.partitions) for name in advertisers.to_pylist()])[codes]

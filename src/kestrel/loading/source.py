@@ -40,6 +40,7 @@ from kestrel.loading.rowids import RowIds, first_row, unhashed
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
+from kestrel.loading.timeformat import TimeFormat
 from kestrel.loading.writers import is_being_written
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
@@ -104,6 +105,7 @@ class Source:
         self.row_ids = RowIds(mapping.id_salt)
         self.first_row = b""
         """Its digest, once it has been read."""
+        self._first_batch: Rows | Events | None = None
         self._parquet: Parquet | None = None
         self._text: Text | None = None
         self.is_empty = True
@@ -126,6 +128,16 @@ class Source:
                 with closing(again.parts()) as parts:
                     self._marks[field] = next(filter(None, (marks_of(each.convert(), field) for each in parts)), set())
             return self._marks[field]
+
+    def first_advertiser(self) -> str:
+        """That of the first row which is valid but for its time, so that no time flag changes it."""
+        columns = {name: each for name, each in self.mapping.columns.items() if name != "time"}
+        constants = self.mapping.constants | {"time": "2027-01-01T00:00:00Z"}
+        mapping = replace(self.mapping, columns=columns, constants=constants, time=TimeFormat())
+        batch = self._first_batch
+        assert batch is not None
+        events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
+        return str(*events.decoded(mapping.added_types or ()).columns.text("advertiser").to_arrow()[:1])
 
     @property
     def warnings(self) -> list[str]:
@@ -157,7 +169,8 @@ class Source:
                         raise Invalid(misencoded(self._bad_line, self._layout.encoding))
                     if isinstance(batch, Rows) and self._text and batch.columns:
                         self.mapping.check_measured(batch.names.values())
-                    self.first_row = self.first_row or first_row(batch)
+                    if not self.first_row:
+                        self.first_row, self._first_batch = first_row(batch), batch
                     if row_ids:
                         batch.ids = row_ids.next(batch)
                     doubt = self._doubt(batch, column)

@@ -1,9 +1,11 @@
 """What a loader asks of an advertiser's own partition."""
 
 from itertools import chain, pairwise
+from operator import attrgetter
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.archive.minutes import Minutes
@@ -23,6 +25,9 @@ from kestrel.storage.wal import Located
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
+
+SEARCHED_ROWS = 50_000_000
+"""For one answer. Then it comes within its timeout, and readers of the raw log get their turns."""
 
 
 @topic(0x7C3E91D4)
@@ -59,10 +64,19 @@ def _measures(epoch: Epoch) -> set[tuple[str, str]]:
     return sums | {(f"--view {name}={','.join(fields)}", "") for name, fields in epoch.views.items()}
 
 
+def _first_part(question: Question, timeline: Timeline) -> Question:
+    """Without the keys from the minute in which the archives to read would pass `SEARCHED_ROWS`."""
+    minutes, rows = np.frombuffer(question.keys, KEY)["time"] // MINUTE_MS, 0
+    for file in sorted(timeline.select("archive", int(minutes[0]), int(minutes.max()) + 1), key=attrgetter("start")):
+        if file.start > minutes[0] and (rows := rows + file.rows) > SEARCHED_ROWS:
+            return replace(question, keys=question.keys[: (minutes >= file.start).argmax() * KEY.itemsize])
+    return question
+
+
 async def find_originals(node: Host, request: FindOriginals) -> bytes:
-    """A `Verdict` for each key. Expired and lost records are not found."""
-    question = request.question
-    partition = await serving.confirmed(node, question.partition)
+    """As `Verdicts.rows`. Expired and lost records are not found."""
+    partition = await serving.confirmed(node, request.question.partition)
+    question = _first_part(request.question, partition.timeline)
     window = partition.timeline.settings.dedup_minutes
     near = Minutes.of(np.frombuffer(question.keys, KEY)["time"] // MINUTE_MS).widen(window)
     await partition.archive_stripes(question.through, near.edges[0], near.edges[-1])

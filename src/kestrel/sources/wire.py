@@ -22,8 +22,8 @@ TIME_BITS = 44
 """Enough for any event's time."""
 SPAN = np.dtype([("advertiser", "<u8"), ("first", "<u8"), ("last", "<u8")])
 """The hash of an advertiser, and the times of its first and last event."""
-KEY = np.dtype([("id", "<u8"), ("time", "<i8"), ("campaign", "<u4"), ("user", "<u4"), ("amount", "<f4")])
-"""An event's time, the total of its summed fields, and hashes of the rest."""
+KEY = np.dtype([("id", "<u8"), ("time", "<i8"), ("campaign", "<u4"), ("user", "<u4"), ("amount", "<f8")])
+"""An event's time, the amount that its type sums or else NaN, and hashes of the rest."""
 KEYS_IN_LOOKUP = 131_072
 LOOKUP_S = 600.0
 BEGUN_WITH_COPIES = "copied"
@@ -101,7 +101,8 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     through: Annotated[int, Meta(ge=0, lt=2**53)]
     advertisers: Annotated[list[str], Meta(max_length=KEYS_IN_LOOKUP)]
     keys: Annotated[bytes, Meta(min_length=1, max_length=KEYS_IN_LOOKUP * KEY.itemsize)]
-    summed: Annotated[list[str], Meta(max_length=256)] = []
+    summed: Annotated[dict[str, tuple[str, ...]], Meta(max_length=256)] = {}
+    """For each field, the types that sum it."""
 
     def __post_init__(self) -> None:
         times = np.frombuffer(self.keys, KEY)["time"]
@@ -122,7 +123,7 @@ class Verdict(IntEnum):
 
 class Verdicts(Struct, frozen=True):
     rows: bytes
-    """A `Verdict` for each key."""
+    """A `Verdict` for each of the first keys, and at least one. The others must be asked about again."""
 
 
 _Short = Annotated[str, Meta(max_length=64)]
