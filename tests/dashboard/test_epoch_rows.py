@@ -2,6 +2,7 @@
 
 from playwright.sync_api import expect
 
+from kestrel.times import parse_minute
 from tests.backup import story
 from tests.dashboard.pages import QUICK, events, minutes_ago, press, save
 from tests.dashboard.test_orders import row
@@ -47,3 +48,22 @@ def test_a_replay_that_a_block_overtook_claims_only_history(start_cluster, visit
     expect(row(page, replay)).to_contain_text(f"Only for the minutes before epoch {block} began")
     expect(row(page, block)).to_contain_text("u7")
     expect(row(page, block)).not_to_contain_text("bad.example")
+
+
+def test_an_undo_that_cannot_reach_expired_minutes_asks_whether_to_undo_the_rest(start_cluster, visit):
+    cluster, old = start_cluster(*QUICK), story.days_ago(30)
+    save(cluster, events(5, "a1", type="click", time=old, publisher="bad.example"))
+    block = order(cluster, add=BAD, replay_from=old)
+    cut = cluster.cli("cluster", "set", "--retention", "10d", "--counts-retention", "400d", "--yes")
+    assert cut.returncode == 0, cut.stderr
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    dialog = page.get_by_role("dialog")
+    for answer in "Escape", "Stage the partial undo":
+        press(row(page, block), "Undo")
+        press(dialog, "Stage the undo")
+        expect(dialog).to_contain_text(f"Undo epoch {block} only in part?")
+        expect(page.locator("#failure")).to_be_hidden()
+        assert len(cluster.get("/v1/epochs").json()["epochs"]) == block
+        page.keyboard.press(answer) if answer == "Escape" else press(dialog, answer)
+    expect(row(page, block + 1)).to_contain_text(f"Undoes epoch {block}")
+    assert parse_minute(cluster.get(f"/v1/epochs/{block + 1}").json()["from"]) * 60_000 >= story.days_ago(10)

@@ -212,3 +212,21 @@ def test_given_up_counts_are_never_taken_for_none_and_stay_in_the_backup(
     with restored.client:
         run(restored.cluster, "restore", backup, "--keep-tokens")
         restored.check(minute, network.old)
+
+
+def test_an_activated_replay_that_loses_its_expired_minutes_reports_where_it_begins(network: Network) -> None:
+    network.send(network.oldest)
+    served, start = network.blocks(), format_minute(network.oldest)
+    number = network.order("staged", add={"block_publishers": ["p1"]}, replay_from=start, activate=False)
+    network.expire_raw_events()
+    staged = network.blocks() - served
+    for action in "pause", "activate":
+        network.client.call("POST", f"/v1/epochs/{number}/{action}")
+    for name in staged:
+        delete_everywhere(network.cluster, name)
+    run(network.cluster, "cluster", "accept-loss", min(staged))
+    network.client.call("POST", f"/v1/epochs/{number}/resume")
+    network.wait_for(number, "active")
+    epoch = network.client.call("GET", f"/v1/epochs/{number}")
+    assert epoch["replay_from"] == start and parse_minute(epoch["from"]) > network.old
+    network.check(network.oldest)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -155,8 +155,17 @@ def _reach(order: Order, parts: Sequence[Progress]) -> tuple[int | None, int | N
     """The minutes that it governs, or would. Partitions switch by themselves, so this spans all of theirs."""
     starts = [order.replay_from, *(part.start for part in parts if order.activated)]
     start = min((each for each in starts if each is not None), default=None)
+    start = max(_cut_short(order, parts), default=start)
     untils = [part.until for part in parts if part.until is not None]
     return (None, None) if order.cancelled else (start, max(start, *untils) if start is not None and untils else None)
+
+
+def _cut_short(order: Order, parts: Sequence[Progress]) -> Iterator[int]:
+    """Where a replay began in each partition that switched without its oldest minutes, since they had expired."""
+    for number, part in enumerate(parts):
+        ordered = order.past[number].start if order.past else order.replay_from
+        if part.finished and part.start is not None and ordered is not None and part.start > ordered:
+            yield part.start
 
 
 def _time(minute: int | None) -> str | None:

@@ -14,6 +14,9 @@ const OVERTAKEN =
   "a newer epoch came into force meanwhile, so nothing was activated; press Activate again to correct only older minutes";
 /** After Pause or Resume, the button that takes its place waits this long, so that a second press can't undo it. */
 const SETTLE_MS = 800;
+const UNDO_IN_PART = /can't be undone in full.*\(--from (\S+)\)/s;
+/** A replay begins later than was ordered if its oldest minutes expired before it switched. */
+const replayedFrom = ({ from, replay_from: ordered }) => (ordered && from > ordered ? from : (ordered ?? ""));
 const unfinished = ({ state }) => state !== "active" && state !== "cancelled";
 
 function noteOf({ note, by, activated_by: activator }) {
@@ -49,7 +52,7 @@ export class Replays {
         { title: "State", value: (row) => row.state, show: state },
         { title: "Note", kind: "name", value: (row) => row.note, show: (_, row) => noteOf(row) },
         { title: "Changes", kind: "name", value: (row) => row.epoch, show: (_, row) => this.#rules(row) },
-        { title: "Replays from", value: (row) => row.replay_from ?? "", show: start },
+        { title: "Replays from", value: replayedFrom, show: start },
         { title: "Progress", kind: "name", value: (row) => row.events_done, show: (_, row) => this.#progress(row) },
         { title: "Controls", value: unfinished, show: (_, row) => this.#controls(row) },
       ],
@@ -180,7 +183,7 @@ export class Replays {
     this.#order(`/v1/epochs/${epoch}/activate`, { question, body, explain });
   }
 
-  #undo(epoch) {
+  async #undo(epoch) {
     const later = this.#epochs.filter((each) => each.activated && each.epoch > epoch).length;
     const too = later ? ` That also undoes the ${plural(later, "later epoch")}.` : "";
     const question = {
@@ -191,6 +194,17 @@ export class Replays {
       verb: "Stage the undo",
     };
     const body = { undo: epoch, based_on: this.#inForce().epoch, activate: false, note: `Undo of epoch ${epoch}` };
-    this.#order("/v1/epochs", { question, body });
+    let from;
+    const explain = ({ message }) => void (from = message.match(UNDO_IN_PART)?.[1]);
+    await this.#order("/v1/epochs", { question, body, explain, report: () => Boolean(from) });
+    if (!from) return;
+    const rest = {
+      title: `Undo epoch ${epoch} only in part?`,
+      text:
+        "The raw events of its oldest minutes have expired. So the counts and invoices before " +
+        `${this.#times.full(from)} UTC keep its rules, and only later minutes can get their earlier ones back.`,
+      verb: "Stage the partial undo",
+    };
+    this.#order("/v1/epochs", { question: rest, body: { ...body, replay_from: from } });
   }
 }
