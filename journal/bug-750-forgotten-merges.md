@@ -68,16 +68,16 @@ A new archive of several days has its times read once more. A partition lists a 
 
 ## What no program can tell apart
 
-These concern files of earlier releases, or from before `finish-upgrade`. A lost archive had three records, and `salvage/` has a merged file with one, the newest.
+These concern files that earlier releases merged. A lost archive had three records, and `salvage/` has a merged file with one, the newest.
 
 | The evidence lacks | One history | The other |
 |---|---|---|
 | An origin (level 5 and below) | The merge took the lost archive, and dropped two expired records. | The file is an unpublished merge of two of the lost archive's three parts. The third part's record has not expired. |
-| A scattered archive's rows by day (level 6) | Two records had expired, and the merge wrote one file. | One had expired. The merge wrote two files, and the other one was on a disk that is gone. |
+| Ancestors (release 0.6.0), for a scattered archive | Two records had expired, and the merge wrote one file. | One had expired. The merge wrote two files, and the other one was on a disk that is gone. |
 
 `test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_missing_one` builds both pairs. The log's rows, minutes and positions are equal, and the merged files are equal byte for byte.
 Publishing would be right in one history, and would silently lose a saved event in the other. So the archive stays absent, and status names it.
 The other old cases have the same shape, though no test builds them: a count that falls short, and nothing that says whether expiry or a missing file is the cause.
 Likewise, a merge from before an overlapping archive was given up can hold either archive's records, unless the count for both together is right.
 
-One smaller case is open: [bug 1240](bug-1240-part-of-the-floors-day.md).
+The third fix's counts by day were replaced before any release: see [bug 1240](bug-1240-part-of-the-floors-day.md). The limits above hold only for merges by 0.6.0 or earlier, which name no ancestors.

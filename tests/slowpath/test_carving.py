@@ -1,5 +1,9 @@
 """A lost archive is written again from a merged one only if that has all its records, and it gets no others."""
 
+import contextlib
+import itertools
+from collections import defaultdict
+from random import Random
 from unittest.mock import patch
 
 import pyarrow.parquet
@@ -7,12 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.archive.index import index_name
-from kestrel.archive.sharing import ARCHIVE_PERIOD
+from kestrel.archive.parquet import Origin
+from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.slowpath import compaction
 from kestrel.slowpath.carving import Search, carve
 from kestrel.slowpath.compaction import Job, compact
-from kestrel.slowpath.salvaging import _search_for
+from kestrel.slowpath.salvaging import _search_for, _tangled
 from kestrel.storage.salvage import salvage
 from kestrel.timeline.records import AcceptLoss, Missing
 from tests.slowpath.world import MIDNIGHT, World, event
@@ -68,16 +73,25 @@ def archives_of(world, *steps):
     return world.files("archive")
 
 
+def without_ancestors():
+    """Merges then write the origin of release 0.6.0."""
+    return patch.object(compaction, "origin_for", lambda _, files, *rest: Origin(*rest, files[0].share))
+
+
 def forgotten_merge(world, archives, start=0, position=None):
     position = max(file.version for file in archives) if position is None else position
-    with patch.object(compaction, "END_OF_TIME", start or END_OF_TIME):  # As release 0.6.0 wrote the origin.
+    with without_ancestors():
         merged = compact(world.store, Job(tuple(archives), start, END_OF_TIME, position=position)).added[0]
     salvage(world.store, 0, 1, [merged.name])
     return merged
 
 
 def ids(world, search):
-    paths = [world.store.path(file.name) for file in carve(world.store, search).files if file.kind == "archive"]
+    return ids_in(world, carve(world.store, search).files)
+
+
+def ids_in(world, files):
+    paths = [world.store.path(file.name) for file in files if file.kind == "archive"]
     return sorted(name for path in paths for name in pyarrow.parquet.ParquetFile(path).read()["id_text"].to_pylist())
 
 
@@ -132,7 +146,6 @@ def merge_and_forget(world, archives):
     timeline, indexes = world.timeline, {index_name(file.name): file for file in archives}
     job = replace(compaction._with_indexes(replace(timeline, files=indexes), archives), files=tuple(archives))
     rewrite = compact(world.store, job)
-    timeline.rows_by_day |= rewrite.rows_by_day  # For the next forgotten merge.
     merged = [file for file in rewrite.added if file.kind == "archive"]
     salvage(world.store, 0, 1, [file.name for file in merged])
     return merged
@@ -144,7 +157,7 @@ def delete_salvaged(world, *files):
 
 
 @pytest.mark.parametrize("expiry", ["before the merge", "between two merges", "after the merges"])
-def test_a_scattered_archive_comes_back_without_its_expired_days(tmp_path, expiry):
+def test_a_scattered_archive_comes_back_without_its_expired_records(tmp_path, expiry):
     world, first = World(tmp_path / "files"), (MIDNIGHT // ARCHIVE_PERIOD - 4) * ARCHIVE_PERIOD - MIDNIGHT
     day = first + ARCHIVE_PERIOD + DAY_MINUTES
     events = {"gone": first, "gone too": day - 1, "expired": day, "a": day + 100}
@@ -158,7 +171,7 @@ def test_a_scattered_archive_comes_back_without_its_expired_days(tmp_path, expir
     delete_salvaged(world, *expired, boundary)
 
     search = _search_for(world.timeline, [lost], [])
-    assert ids(world, search) == ["a", "b", "expired"]
+    assert ids(world, search) == ["a", "b"]
     for file in again, newest:
         delete_salvaged(world, file)
         assert not ids(world, search), "an unexpired day is missing"
@@ -174,45 +187,103 @@ def test_so_does_an_archive_that_quiet_days_share(tmp_path):
     assert ids(world, _search_for(world.timeline, rewrite.added[:1], [])) == ["a", "b"]
 
 
-def test_archives_that_lie_across_the_floor_come_back_from_several_nodes(tmp_path):
+@pytest.mark.parametrize("most_rows", [1, 100], ids=["sorted in pieces", "sorted at once"])
+@pytest.mark.parametrize("floor", [100, 200], ids=["a part of the day has expired", "all its records have"])
+def test_a_scattered_archive_comes_back_after_the_expired_files_were_deleted(tmp_path, monkeypatch, most_rows, floor):
+    monkeypatch.setattr(compaction, "REWRITE_ROWS", most_rows)
+    world, day = World(tmp_path / "files"), MIDNIGHT - 5 * ARCHIVE_PERIOD
+    later = (event(name, day + periods * ARCHIVE_PERIOD) for name, periods in [("b", 2), ("c", 3)])
+    world.send(event("gone", day, "click"), event("a", day + 100), *later)
+    world.step()
+    merged = merge_and_forget(world, lost := world.files("archive"))
+    world.timeline.floor = day + floor
+    delete_salvaged(world, *(file for file in merged if file.end <= day + floor))
+    search = _search_for(world.timeline, lost, [])
+    assert ids(world, search) == (["b", "c"] if floor > 100 else ["a", "b", "c", "gone"])
+    for file in (file for file in merged if file.end > day + floor):
+        delete_salvaged(world, file)
+        assert not ids(world, search)
+        salvage(world.store, 0, 1, [file.name])
+
+
+def test_an_archive_comes_back_from_a_merge_with_one_that_has_since_expired(tmp_path):
     world = World(tmp_path / "files")
-    first, second, third = archives_of(world, {"expired": -30, "a": -19}, {"b": -19}, {"c": -19})
-    lost = [compact(world.store, Job((first, third), 0, END_OF_TIME)).added[0], second]
-    world.timeline.floor = MIDNIGHT - 19
-    search = replace(_search_for(world.timeline, lost, []), others=[], in_part=True)
-    (here,) = merge_and_forget(world, lost[:1])
-    search = replace(search, found=[file for file in carve(world.store, search).files if file.kind == "archive"])
-    delete_salvaged(world, here)
-    merge_and_forget(world, lost[1:])
-    assert search.owed == 1 and ids(world, search) == ["b"]
+    first, between, third = archives_of(world, {"a": -200}, {"expired": -150}, {"b": -20})
+    world.publish(rewrite := compact(world.store, compaction._with_indexes(world.timeline, [first, third])))
+    merge_and_forget(world, [lost := rewrite.added[0], between])
+    world.timeline.floor = MIDNIGHT - 100
+    del world.timeline.files[between.name]
+    assert ids(world, _search_for(world.timeline, [lost], [])) == ["b"]
 
 
-def test_only_a_later_merge_tells_an_archives_records_from_those_of_one_that_was_given_up(tmp_path):
+@pytest.mark.parametrize("seed", range(12))
+def test_any_chain_of_forgotten_merges_and_expiries_leaves_exactly_the_unexpired_records(tmp_path, seed):
+    world, random, names = World(tmp_path / "files"), Random(seed), map(str, itertools.count())
+    timeline, oldest = world.timeline, -4 * ARCHIVE_PERIOD
+
+    def choose(files):
+        alike = defaultdict(list)
+        for file in files:
+            alike[is_scattered(file, ARCHIVE_PERIOD) or str(file.start // ARCHIVE_PERIOD)].append(file)
+        group = random.choice([*alike.values()])
+        return random.sample(group, min(3, len(group)))
+
+    sent = [{next(names): random.randrange(oldest, -20) for _ in range(random.choice([1, 6]))} for _ in range(10)]
+    archives_of(world, *sent)
+    for _ in range(3):
+        world.publish(compact(world.store, compaction._with_indexes(timeline, choose(world.files("archive")))))
+    stored, floors = world.files("archive"), sorted(random.randrange(oldest, oldest // 2) for _ in range(8))
+    for floor in floors:
+        timeline.floor = MIDNIGHT + floor
+        start, inputs = timeline.settings.dedup_start(timeline.floor), choose(stored)
+        stored += merge_and_forget(world, inputs)
+        gone = [file for file in stored if file in inputs or file.end <= start]
+        delete_salvaged(world, *(file for file in gone if file.name not in timeline.files))
+        stored = [file for file in stored if file not in gone]
+
+    for file in world.files("archive"):
+        if file.end <= start:
+            del timeline.files[file.name]
+    lost, found = [file for file in world.files("archive") if file not in stored], []
+    for group in _tangled(lost):
+        search = _search_for(timeline, group, [])
+        found += ids(world, replace(search, others=[file for file in search.others if file in stored]))
+    unexpired = {name for step in sent for name, minute in step.items() if MIDNIGHT + minute >= start}
+    assert sorted(name for name in found if name in unexpired) == sorted(unexpired & {*ids_in(world, lost)})
+
+
+@pytest.mark.parametrize("names_ancestors", [False, True])
+def test_an_archives_records_are_told_from_those_of_one_that_was_given_up(tmp_path, names_ancestors):
     world = World(tmp_path / "files")
     first, given_up, third = archives_of(world, {"a": -20}, {"x": -20, "y": -20}, {"b": -20})
     world.publish(rewrite := compact(world.store, compaction._with_indexes(world.timeline, [first, third])))
     lost = rewrite.added[0]
-    merge_and_forget(world, [given_up])
+    with contextlib.nullcontext() if names_ancestors else without_ancestors():
+        merge_and_forget(world, [given_up])
+        (earlier,) = merge_and_forget(world, [lost])
     world.publish(Missing((given_up.name,)))
     world.publish(AcceptLoss((given_up.name,), ()))
+    assert ids(world, _search_for(world.timeline, [lost], [])) == (["a", "b"] if names_ancestors else [])
+    delete_salvaged(world, earlier)
     assert not ids(world, _search_for(world.timeline, [lost], []))
     merge_and_forget(world, [lost])
     assert ids(world, _search_for(world.timeline, [lost], [])) == ["a", "b"]
     assert ids(world, _search_for(world.timeline, [lost, given_up], [])) == ["a", "b", "x", "y"]
 
 
-@pytest.mark.parametrize("is_scattered", [False, True], ids=["no origin", "no rows by day"])
-def test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_missing_one(tmp_path, is_scattered):
+@pytest.mark.parametrize("is_wide", [False, True], ids=["no origin", "no ancestors"])
+def test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_missing_one(tmp_path, is_wide):
     """In one history the middle record has expired. In the other it is needed, and its file was not found."""
 
     def evidence(folder, middle):
         world = World(tmp_path / folder / "files")
         world.timeline.level = 6
         steps = [{"oldest": -3 * step}, {"middle": middle}, {"kept": -step}]
-        archives = archives_of(world, *([steps[0] | steps[1] | steps[2]] if is_scattered else steps))
-        if is_scattered:
+        archives = archives_of(world, *([steps[0] | steps[1] | steps[2]] if is_wide else steps))
+        if is_wide:
             (lost,) = archives
-            found = compact(world.store, Job((lost,), start, END_OF_TIME, position=lost.version)).added[-2]
+            with without_ancestors():
+                found = compact(world.store, Job((lost,), start, END_OF_TIME, position=lost.version)).added[-2]
         else:  # It is either what the lost archive was merged into, or an unpublished merge of two of its parts.
             lost = compact(world.store, Job(tuple(archives), 0, END_OF_TIME)).added[0]
             inputs = (lost,) if MIDNIGHT + middle < start else (archives[0], archives[2])
@@ -221,6 +292,6 @@ def test_earlier_releases_left_the_same_evidence_of_an_expired_record_and_of_a_m
         assert not ids(world, Search([lost], start=start))
         return lost.rows, lost.start, lost.end, lost.first, lost.last, world.store.path(found.name).read_bytes()
 
-    step = ARCHIVE_PERIOD if is_scattered else 10
+    step = ARCHIVE_PERIOD if is_wide else 10
     start = MIDNIGHT - 2 * step
     assert evidence("expired", -2 * step - 1) == evidence("missing", -2 * step)

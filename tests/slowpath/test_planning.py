@@ -130,20 +130,17 @@ def test_a_task_with_sums_and_views_holds_no_more_rows_than_one_without() -> Non
     assert 6 * max(end - start for start, end in tasks) * 20_000_000 / DAY_MINUTES <= LONG_TASK_RECORDS * 1.01
 
 
-def test_expired_days_are_not_carried_into_merged_files(world: World) -> None:
-    midnight = MIDNIGHT // sharing.ARCHIVE_PERIOD * sharing.ARCHIVE_PERIOD - DAY_MINUTES
-    retention_ms = (MIDNIGHT - midnight + 1) * MINUTE_MS
-    world.timeline.settings = replace(world.timeline.settings, retention_ms=retention_ms)
+def test_expired_records_are_not_carried_into_merged_files(world: World) -> None:
+    world.timeline.settings = replace(world.timeline.settings, retention_ms=90 * MINUTE_MS)
     for n in range(16):
-        world.send(event(f"expiring {n}", midnight - 1), event(f"kept {n}", midnight + 50))
+        world.send(event(f"expiring {n}", MIDNIGHT - 89), event(f"kept {n}", MIDNIGHT - 50))
         world.settle()
     world.wait(10)
     world.settle()
     world.publish(Expire(world.timeline.expirable()))
     world.compact()
-    assert [(file.rows, file.start) for file in world.files("archive")] == [(16, midnight + 50)]
-    assert {file.start for file in world.files("block")} == {midnight + 50}
-    assert not world.timeline.rows_by_day
+    assert [(file.rows, file.start) for file in world.files("archive")] == [(16, MIDNIGHT - 50)]
+    assert {file.start for file in world.files("block")} == {MIDNIGHT - 50}
 
 
 def test_quiet_days_share_files_and_busy_ones_do_not(world: World, monkeypatch: pytest.MonkeyPatch) -> None:

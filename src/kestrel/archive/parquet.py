@@ -94,7 +94,7 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     """It has the pages of `copied.py`. Every other row group is sorted by advertiser."""
 
 
-class Origin(Struct, frozen=True, gc=False):
+class Origin(Struct, frozen=True, gc=False, omit_defaults=True):
     """Of a merged archive. It tells what the file holds even if the log has lost the record of that merge."""
 
     position: int
@@ -102,6 +102,10 @@ class Origin(Struct, frozen=True, gc=False):
     start: int
     """If below `END_OF_TIME`: it dropped their records before this minute, and wrote one file for each period."""
     share: Share | None
+    ancestors: Annotated[tuple[tuple[int, bytes], ...], levels.Since(7, ignorable=True)] = ()
+    """The archives that went into it, also through earlier merges. See `archive/ancestry.py`."""
+    names_all: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    """It has no record of any other archive. Merges of earlier releases named none."""
 
 
 class _Listing(Struct):
@@ -179,7 +183,13 @@ def _read_contents(path: Source) -> tuple[list[Group], NDArray[np.int64], Origin
     return groups, chunks, listing.origin
 
 
-_contents = Footers(_read_contents, lambda contents: len(contents[0]))
+def _weight(contents: tuple[list[Group], object, Origin | None]) -> int:
+    """In row groups, each of which takes about a kilobyte."""
+    groups, _, origin = contents
+    return len(groups) + sum(len(tags) + 128 for _, tags in (origin.ancestors if origin else ())) // 1024
+
+
+_contents = Footers(_read_contents, _weight)
 
 
 def groups_of(path: Source) -> list[Group]:

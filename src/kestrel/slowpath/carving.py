@@ -9,19 +9,20 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import levels
-from kestrel.archive.parquet import Group, groups_of, origin_of
+from kestrel.archive.ancestry import inherited_from
+from kestrel.archive.parquet import Group, Origin, groups_of, origin_of
 from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.series import Integers
 from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.routing import are_in_share
 from kestrel.counting.text import Mask
 from kestrel.errors import Damaged
-from kestrel.settings import DAY_MINUTES, MINUTE_MS
+from kestrel.settings import MINUTE_MS
 from kestrel.slowpath.compaction import in_rewrites, rewrite_records
-from kestrel.slowpath.days import spans_days
 from kestrel.storage.salvage import salvaged_archives
 from kestrel.storage.store import FileStore, MissingFiles, Source, partition_of_file
-from kestrel.timeline.files import FileRef, RowsByDay
+from kestrel.timeline.absences import Range, joined, outside
+from kestrel.timeline.files import FileRef
 
 _Piece = tuple[Part, Integers]
 
@@ -45,48 +46,51 @@ class Search(Struct, frozen=True):
     in_part: bool = False
     """Whether to write the records that are found even if some are missing."""
     merged_after: Annotated[int, levels.Since(7)] = 0
-    """Earlier merges may hold the records of a given-up archive, which would pass for these."""
-    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
-    """As `Timeline.rows_by_day`."""
-
-    @property
-    def since(self) -> int:
-        """The first minute that is sought. Merges may have dropped the days that have expired."""
-        counts = [*map(self._days_of, self.lost)]
-        if not (self.rows_by_day and all(counts)):
-            return 0
-        last_minutes = [end - 1 for days in counts for end, _ in days if end > self.start]
-        return min(last_minutes, default=0) // DAY_MINUTES * DAY_MINUTES
+    """Earlier merges may hold the records of one of the `rivals`, which would pass for these."""
+    rivals: Annotated[list[FileRef], levels.Since(7)] = []
+    """The archives of the same share, minutes and positions that were given up."""
+    by_ancestry: Annotated[bool, levels.Since(7)] = False
+    """Whether to write what this node's descendants of the lost archives hold, even if other nodes have the rest."""
 
     @property
     def owed(self) -> int:
-        since = self.since
-        expired = sum(rows for file in self.lost for end, rows in self._days_of(file) if end <= since)
-        return sum(file.rows for file in self.lost) - expired - sum(file.rows for file in self.found)
+        return sum(file.rows for file in self.lost) - sum(file.rows for file in self.found)
 
-    def _days_of(self, file: FileRef) -> RowsByDay:
-        """Empty if they are unknown."""
-        return self.rows_by_day.get(file.name, ()) if spans_days(file) else ((file.end, file.rows),)
+    def is_covered_by(self, finds: Sequence["Carved"]) -> bool:
+        """Whether descendants hold all the lost records that have not expired. Once some have, no number tells."""
+
+        def has_gap(file: FileRef) -> bool:
+            held = joined(minutes for each in finds for minutes in each.inherited.get(file.name, ()))
+            return any(outside(held, max(file.start, self.start), file.end))
+
+        return not any(map(has_gap, self.lost))
 
 
 class Carved(Struct, frozen=True):
     rows: int = 0
     """How many it found, whether or not it wrote them."""
     files: tuple[FileRef, ...] = ()
+    inherited: Annotated[dict[str, list[Range]], levels.Since(7, ignorable=True)] = {}
+    """For each lost archive, the minutes in which descendants hold all its records."""
 
 
 def carve(store: FileStore, search: Search) -> Carved:
     """New archives with the lost ones' records. It takes no record that they lacked, so the right number means all."""
-    lost, parts = search.lost, _candidates(store, search)
-    pieces = _find(store, search, parts, search.since)
-    rows = _rows_in(pieces)
-    if rows != search.owed and not (search.in_part and rows < search.owed):
-        pieces = [] if search.in_part else _unexpired(store, search, parts)
+    lost, candidates = search.lost, _candidates(store, search)
+    parts = [part for part in candidates if _is_near(part, lost)]
+    pieces, (descendants, inherited) = _find(store, search, parts, 0), _descendants(lost, candidates)
+    carved = Carved(_rows_in(pieces), inherited=inherited)
+    if search.in_part:
+        pieces = pieces if carved.rows <= search.owed else []
+    elif search.by_ancestry or (carved.rows != search.owed and search.is_covered_by([carved])):
+        pieces = _find(store, search, [part for part in parts if part.path in descendants], search.start)
+    elif carved.rows != search.owed:
+        pieces = _unexpired(store, search, parts)
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
     for batch in in_rewrites(pieces, lambda piece: [piece[0]]):
         readings = (Reading(part).take(some) for part, some in batch)
         written += rewrite_records(store, partition, readings, _rows_in(batch), search.salt, level)
-    return Carved(rows, tuple(replace(file, share=lost[0].share) for file in written))
+    return replace(carved, files=tuple(replace(file, share=lost[0].share) for file in written))
 
 
 def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
@@ -95,14 +99,36 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
 
 
 def _candidates(store: FileStore, search: Search) -> list[Part]:
+    def lacks_rivals(origin: Origin) -> bool:
+        apart = (file.version <= origin.position and inherited_from(origin, file) is None for file in search.rivals)
+        return origin.names_all and all(apart)
+
     def is_of_share(part: Part) -> bool:
         if origin := origin_of(part.path):
-            return origin.share == share and origin.position >= search.merged_after
-        return not search.needs_origin and (not share or are_in_share(Reading(part).events(), share))
+            return origin.share == share and (origin.position >= search.merged_after or lacks_rivals(origin))
+        if search.needs_origin or not _is_near(part, lost):
+            return False
+        return not share or are_in_share(Reading(part).events(), share)
 
     lost, share = search.lost, search.lost[0].share
     sources = [*salvaged_archives(store, partition_of_file(lost[0].name)), *store.sources(search.strays)]
-    return [part for part in _parts(sources) if any(meet(part.group, file) for file in lost) and is_of_share(part)]
+    return [part for part in _parts(sources) if is_of_share(part)]
+
+
+def _is_near(part: Part, lost: Sequence[FileRef]) -> bool:
+    return any(meet(part.group, file) for file in lost)
+
+
+def _descendants(lost: Sequence[FileRef], parts: Sequence[Part]) -> tuple[set[Source], dict[str, list[Range]]]:
+    """The files that descend from a lost archive, and `Carved.inherited`."""
+    inherited, paths = dict[str, list[Range]](), set[Source]()
+    for path, minute in {part.path: part.group.start for part in parts}.items():
+        origin, end = origin_of(path), (minute // ARCHIVE_PERIOD + 1) * ARCHIVE_PERIOD
+        for file in lost:
+            if origin and (start := inherited_from(origin, file)) is not None:
+                inherited.setdefault(file.name, []).append((start, end))
+                paths.add(path)
+    return paths, inherited
 
 
 def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int) -> list[_Piece]:
@@ -125,10 +151,9 @@ def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int) -
 
 
 def _unexpired(store: FileStore, search: Search, parts: Sequence[Part]) -> list[_Piece]:
-    """All of the lost records that have not expired, or none. No number tells, if a merge dropped a part of a day.
+    """All of the lost records that have not expired, or none, from the merges that name no ancestors.
 
-    Only the merges whose origin has a `start` did that. Each wrote one file for each period, and took whole
-    archives. So one that has a record of an archive that was listed by then has all its others.
+    Merges take whole archives. So one that has a record of an archive that was listed by then has all its others.
     """
     lost, published = search.lost, [file.version for file in search.lost]
 

@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive import index
+from kestrel.archive.ancestry import following, origin_for
 from kestrel.archive.block import COMBINE, Kind, read_pages, spaces_in, write_block
 from kestrel.archive.layout import BAND_ROWS, write_archive
 from kestrel.archive.merge import merge_pages
@@ -28,7 +28,6 @@ from kestrel.counting.spaces import CAMPAIGNS
 from kestrel.files.drafts import is_draft
 from kestrel.files.placement import cold_until
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
-from kestrel.slowpath.days import count_days, spans_days
 from kestrel.storage.store import FileStore, partition_of_file
 from kestrel.timeline.files import FULL_BYTES, FULL_ROWS, FileRef
 from kestrel.timeline.records import Rewrite
@@ -103,8 +102,6 @@ class Job(Struct, frozen=True):
     """Of the archives' keys."""
     position: int = 0
     """Where the log stood when it listed these archives."""
-    counts_days: Annotated[bool, levels.Since(7)] = False
-    """Its record gets `rows_by_day`."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -214,13 +211,8 @@ def _merge_alike(timeline: Timeline, archives: list[FileRef]) -> Job | None:
 
 def _with_indexes(timeline: Timeline, archives: list[FileRef]) -> Job:
     indexes = [timeline.files[index.index_name(file.name)] for file in archives]
-    # It drops only what the log has counted apart, so that a count can tell if a lost archive's records are all found.
-    is_counted = all(file.name in timeline.rows_by_day for file in archives if spans_days(file))
-    unit = DAY_MINUTES if is_counted else ARCHIVE_PERIOD
-    start = timeline.settings.dedup_start(timeline.floor) // unit * unit
-    return Job(
-        (*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, timeline.position, timeline.level >= 7
-    )
+    start = timeline.settings.dedup_start(timeline.floor)
+    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt, timeline.position)
 
 
 def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:
@@ -293,8 +285,7 @@ def compact(store: FileStore, job: Job, scale: float = 1) -> Rewrite:
     else:
         files, merged = _merge_archives(store, job, scale)
     added = tuple(replace(file, share=files[0].share) for file in merged)
-    rows_by_day = count_days(store, added) if job.counts_days else {}
-    return Rewrite(tuple(file.name for file in files), added, rows_by_day=rows_by_day)
+    return Rewrite(tuple(file.name for file in files), added)
 
 
 def _next_level(files: Iterable[FileRef]) -> int:
@@ -349,14 +340,30 @@ def _merge_archives(store: FileStore, job: Job, scale: float) -> tuple[list[File
     for file in (taken := [file for file in job.files if file.stem in stems]):
         store.verify(file)
     partition, level = partition_of_file(archives[0].name), _next_level(taken)
-    origin = Origin(job.position, END_OF_TIME, archives[0].share) if job.position else None
+    origin = origin_for(store, archives if splices else fitting, job.position, job.start) if job.position else None
     if splices:
         return taken, [*splice(store, partition, archives, level, origin)]
+    batches = [*in_rewrites((part for file in fitting for part in parts[file]), lambda part: [part], scale)]
     merged: list[FileRef] = []
-    for some in in_rewrites((part for file in fitting for part in parts[file]), lambda part: [part], scale):
-        rows = sum(part.group.rows for part in some)
-        merged += rewrite_records(store, partition, map(retained.open, some), rows, job.salt, level, origin)
-    return taken, merged
+    for some in batches:
+        rows, own = sum(part.group.rows for part in some), origin if len(batches) == 1 else None
+        merged += rewrite_records(store, partition, map(retained.open, some), rows, job.salt, level, own)
+    return taken, merged if len(batches) == 1 else _join_pieces(store, partition, merged, level, origin)
+
+
+def _join_pieces(
+    store: FileStore, partition: int, pieces: list[FileRef], level: int, origin: Origin | None
+) -> list[FileRef]:
+    """Makes one file of each period, as an origin promises."""
+    by_period, joined = defaultdict(list), list[FileRef]()
+    for piece in pieces:
+        if piece.kind == "archive":
+            by_period[piece.start // ARCHIVE_PERIOD].append(piece)
+    for _, alike in sorted(by_period.items()):
+        joined += splice(store, partition, alike, level, following(origin, joined))
+    for piece in pieces:
+        store.path(piece.name).unlink()
+    return joined
 
 
 def _have_good_groups(archives: Mapping[FileRef, Sequence[Part]]) -> bool:
@@ -400,9 +407,8 @@ def rewrite_records(
     records.duplicate[:] = np.concatenate(verdicts)
     definition = versions.pop() if len(versions) == 1 else 0
     order = sort_order(records.position)
-    periods = (order.take(some) for _, some in group_rows(records.minute.take(order) // ARCHIVE_PERIOD))
-    written = (
-        write_archive(store, partition, records, each, definition, index.RICH_BITS, level, origin=origin)
-        for each in periods
-    )
-    return tuple(file for pair in written for file in pair)
+    written = list[FileRef]()
+    for _, some in group_rows(records.minute.take(order) // ARCHIVE_PERIOD):
+        each, own = order.take(some), following(origin, written)
+        written += write_archive(store, partition, records, each, definition, index.RICH_BITS, level, origin=own)
+    return tuple(written)

@@ -13,7 +13,6 @@ from kestrel.files.drafts import can_stage_again, is_draft, staged_blocks
 from kestrel.files.transfer import Withheld
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
-from kestrel.slowpath.days import with_days
 from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.absences import Absence, Range, joined, outside
@@ -237,7 +236,7 @@ class Backfiller:
         except Unfetchable as error:
             return await partition.propose(missing(timeline, error.names))
         record = Backfill(tuple(removed), await self._spread(added), tuple(names), tuple(ranges), through, switched)
-        return await partition.propose(await with_days(self._run, timeline.level, record))
+        return await partition.propose(record)
 
 
 def _around(timeline: Timeline, ranges: Iterable[Range]) -> dict[str, FileRef]:

@@ -232,7 +232,6 @@ def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
         amended={advertiser: (each[0][0], each[-1][1]) for advertiser, each in runs.items()},
         amended_runs={advertiser: each for advertiser, each in runs.items() if 1 < len(each) <= _AMENDED_RUNS},
         held=held,
-        rows_by_day={name: each for part in (own, *parts) for name, each in part.rows_by_day.items()},
         held_in_stripes={end: place for part in parts for end, place in part.held_in_stripes.items()},
         advertisers=tuple(sorted({name for part in (own, *parts) for name in part.advertisers})[:ADVERTISERS]),
     )

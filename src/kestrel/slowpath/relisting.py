@@ -5,7 +5,6 @@ One record adds the file and replaces the counts of its minutes, so no reader se
 
 import logging
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from itertools import islice
 from operator import attrgetter
 from typing import Any
@@ -22,7 +21,6 @@ from kestrel.files.transfer import Urgency
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.backfill import count_the_rest, reindex
 from kestrel.slowpath.compaction import Job, compact
-from kestrel.slowpath.days import with_days
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.replay import plan_tasks
 from kestrel.slowpath.unpublished import Unpublished
@@ -141,8 +139,6 @@ class Relisting:
         return await self.publish(record, added)
 
     async def publish(self, record: Rewrite, added: Sequence[FileRef]) -> bool:
-        run, level = partial(self._node.workers.run, "compact"), self._partition.timeline.level
-        record = await with_days(run, level, replace(record, added=tuple(added)))
         return await self._partition.propose(replace(record, added=await self._unpublished.confirm(added)))
 
 

@@ -133,8 +133,8 @@ def _search_for(timeline: Timeline, lost: list[FileRef], strays: list[FileRef]) 
     others = [each for each in listed if is_near(each) and each.name not in names]
     start = timeline.settings.dedup_start(timeline.floor)
     search = Search(lost, others, list(timeline.lost), strays, timeline.settings.salt, start, bool(rivals))
-    rows_by_day = {file.name: timeline.rows_by_day[file.name] for file in lost if file.name in timeline.rows_by_day}
-    return replace(search, merged_after=max(given_up_by, default=0), rows_by_day=rows_by_day)
+    given_up = [each.file for each in rivals if each.file.share == share]
+    return replace(search, merged_after=max(given_up_by, default=0), rivals=given_up)
 
 
 class _Replacement:
@@ -145,25 +145,32 @@ class _Replacement:
 
     async def run(self, in_vain: set[object]) -> bool:
         """If no one node has all the records, each adds its own. That is not repeated while their finds stay so."""
-        holders, finds = [name for file in self._search.lost for name in file.holders], {}
+        holders = [name for file in self._search.lost for name in file.holders]
+        finds = dict[str, Carved]()
         for name in dict.fromkeys(holders + [name for each in self._node.view.routes.values() for name in each.nodes]):
             try:
-                carved = await self._ask(name, self._search)
+                finds[name] = await self._ask(name, self._search)
             except KestrelError as error:
                 logger.warning("partition %d: %s could not search its salvage: %s", self._partition.number, name, error)
                 continue
-            if carved.files:
-                return await self._publish(carved.files)
-            if 0 < carved.rows < self._search.owed:
-                finds[name] = carved.rows
-        key = frozenset(file.name for file in self._search.lost), frozenset(finds.items())
-        if sum(finds.values()) < self._search.owed or key in in_vain:
+            if finds[name].files:
+                return await self._publish(finds[name].files)
+        if self._partition.timeline.level >= 7 and self._search.is_covered_by([*finds.values()]):
+            search, names = replace(self._search, by_ancestry=True), [name for name in finds if finds[name].inherited]
+        else:
+            search = replace(self._search, in_part=True)
+            names = [name for name, each in finds.items() if 0 < each.rows < search.owed]
+            if sum(finds[name].rows for name in names) < search.owed:
+                return False
+        key = frozenset(file.name for file in search.lost), search.by_ancestry, *((n, finds[n].rows) for n in names)
+        if key in in_vain:
             return False
-        search, added = replace(self._search, in_part=True), list[FileRef]()
-        for name in finds:
-            added += (await self._ask(name, search)).files
+        answers = list[Carved]()
+        for name in names:
+            answers.append(await self._ask(name, search))
+            added = [file for each in answers for file in each.files]
             search = replace(search, found=[file for file in added if file.kind == "archive"])
-            if not search.owed:
+            if search.is_covered_by(answers) if search.by_ancestry else not search.owed:
                 return await self._publish(added)
         in_vain.add(key)
         return False

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -12,7 +12,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kestrel import levels
 from kestrel.archive import index, packing
 from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.archive.layout import write_archive
@@ -39,7 +38,6 @@ from kestrel.counting.versions import duplicates_version
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
-from kestrel.slowpath.days import count_days
 from kestrel.slowpath.late import LateRecords
 from kestrel.slowpath.subtotals import count_archive
 from kestrel.slowpath.tail import TailEvents, gather, size_of
@@ -115,8 +113,6 @@ class Step(Struct, frozen=True):
     ends_era: bool = False
     """The next step will have stripes' parts."""
     linear_digest: bool = True
-    counts_days: Annotated[bool, levels.Since(7)] = False
-    """Its cutover gets `rows_by_day`."""
 
     @property
     def may_defer(self) -> bool:
@@ -146,7 +142,6 @@ class Step(Struct, frozen=True):
             files = [file for file in files if file.stem not in others]
         runs = timeline.spread.runs_of(share, timeline.spread.archiving) if share else list(timeline.runs)
         step = replace(self, absent=list(timeline.absent.values()), runs=runs, deferred=deferred, lineage=lineage)
-        step = replace(step, counts_days=timeline.level >= 7)
         return replace(step, files=files, files_since=since, older_minutes=older_minutes, refolded=timeline.refolded)
 
 
@@ -261,7 +256,6 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
     cutover = replace(cutover, amended_runs=runs, held_in_stripes=_held_in_stripe(step, held))
     cutover = replace(cutover, linear_digest=step.linear_digest)
-    cutover = replace(cutover, rows_by_day=count_days(store, files) if step.counts_days else {})
     return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred), advertisers=advertisers)
 
 

@@ -15,8 +15,6 @@ FULL_ROWS, FULL_BYTES = 32_000_000, 2**30
 """The most that compaction puts into one archive, unless its partition has very many."""
 
 FileKind = Literal["archive", "index", "block", "books", "list", "emptied", "incoming"]
-RowsByDay = tuple[tuple[int, int], ...]
-"""For each day on which an archive has records: the minute after the last one, and their number."""
 
 
 class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

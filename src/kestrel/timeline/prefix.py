@@ -17,7 +17,7 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
 from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, GivenUpBlock, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
-from kestrel.timeline.files import FileRef, RowsByDay, RunRef
+from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.pauses import Pauses
 from kestrel.timeline.revisions import Revisions
@@ -154,11 +154,6 @@ class Prefix(Struct):
     """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
     pauses: Annotated[Pauses, levels.Since(7)] = ()
     given_up_blocks: Annotated[dict[str, GivenUpBlock], levels.Since(7)] = {}
-    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
-    """By name, of the archives that span several days. Merges drop their records a day at a time.
-
-    If the log forgets such a merge, only these numbers tell whether all unexpired records have been found again.
-    """
 
     @property
     def table(self) -> FileTable:

@@ -3,8 +3,6 @@
 A record states what it was computed from. The timeline ignores one whose basis has changed.
 """
 
-from typing import Annotated
-
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
@@ -13,7 +11,7 @@ from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.errors import Invalid
 from kestrel.settings import Change
 from kestrel.timeline.absences import Absence
-from kestrel.timeline.files import FileRef, RowsByDay, RunRef
+from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.stripes import Barrier, Stamp, Stretch, Tally
 
 Held = dict[str, tuple[tuple[int, ...], tuple[str, ...]]]
@@ -32,12 +30,7 @@ class Level(_Record, frozen=True):
     """For the ids of a history that has none."""
 
 
-class _Archiving(_Record, frozen=True, kw_only=True):
-    rows_by_day: Annotated[dict[str, RowsByDay], levels.Since(7)] = {}
-    """For `Timeline.rows_by_day`, of the archives that it adds."""
-
-
-class Cutover(_Archiving, frozen=True):
+class Cutover(_Record, frozen=True):
     """The slow path archived the positions (after, through], counted the late ones, and closed what had closed."""
 
     after: int
@@ -218,7 +211,7 @@ class Cancel(_Record, frozen=True):
     """The replay is dropped even if its epoch has taken over the open windows."""
 
 
-class Rewrite(_Archiving, frozen=True):
+class Rewrite(_Record, frozen=True):
     """Compaction: the same contents in other files."""
 
     removed: tuple[str, ...]

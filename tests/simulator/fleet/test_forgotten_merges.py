@@ -7,12 +7,17 @@ from unittest.mock import Mock, patch
 
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from kestrel.control import api
-from kestrel.slowpath import carving
+from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.slowpath import carving, salvaging
+from kestrel.slowpath.compaction import Job, compact
 from kestrel.storage.salvage import salvage
+from kestrel.timeline.records import Missing
 from tests.simulator.fleet import promises
 from tests.simulator.fleet.run import simulate
+from tests.simulator.fleet.test_given_up import begin
 from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
 
 
@@ -115,5 +120,32 @@ def test_nodes_that_each_have_some_of_an_archives_records_write_it_together(is_w
             await world.until_healthy()
             assert records(world, archives(home().timeline)) == before
         assert (merged.name in home().timeline.absent) == (merged.name in home().timeline.files) == (not is_whole)
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("is_whole", [True, False], ids=["all files", "one is missing"])
+def test_nodes_that_each_have_one_descendant_of_a_partly_expired_archive_write_it_together(is_whole):
+    async def story(world):
+        scene, now = await begin(world)
+        await asyncio.gather(*(scene.traffic.send(ADVERTISERS[0], days) for days in (1, 10, 19, 28)))
+        await scene.leader.spawn(scene.home.archive_all_written())
+        await asyncio.sleep(0.5)
+        (lost,), store = archives(scene.timeline), scene.leader.node.files.store
+        before = [row for _, row in records(world, [lost])]
+        job = Job((lost,), start := now - 25 * DAY_MINUTES, END_OF_TIME, position=scene.timeline.position)
+        merged = [ref for ref in compact(store, job).added if ref.kind == "archive"]
+        for name, ref in zip(sorted(world.hosts), merged[not is_whole :], strict=False):
+            other = world.processes[name].node.files.store
+            store.path(ref.name).rename(other.path(ref.name))
+            salvage(other, 0, 0, [ref.name])
+        scene.lose(lost)
+        await scene.leader.spawn(scene.home.propose(Missing((lost.name,))))
+        search_for = salvaging._search_for
+        with patch.object(salvaging, "_search_for", lambda *given: replace(search_for(*given), start=start)):
+            assert await scene.leader.spawn(salvaging.Salvager().work(scene.leader.node, scene.home)) == is_whole
+        if is_whole:
+            after = [row["position"] for _, row in records(world, archives(scene.timeline))]
+            assert len(after) == 3 and {*after} < {row["position"] for row in before}
 
     simulate(0, story)

@@ -7,7 +7,6 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from kestrel.archive.index import index_name
 from kestrel.archive.query import read_counts
 from kestrel.control import api
 from kestrel.counting.epoch import Epoch
@@ -227,25 +226,6 @@ def test_a_stripes_archive_comes_back_and_the_stripe_takes_late_events_again():
         for number in range(1, 6):
             await scene.save(number, old)
         assert await scene.counts(old, old + 1) == [5]
-
-    simulate(0, story)
-
-
-@pytest.mark.parametrize("kind", ["archive", "index"])
-def test_an_archive_that_is_written_again_has_its_rows_counted_by_day(kind):
-    async def story(world):
-        scene, _ = await begin(world)
-        await asyncio.gather(*(scene.traffic.send(ADVERTISER, days) for days in (1, 2, 3)))
-        await scene.leader.spawn(scene.home.archive_all_written())
-        await asyncio.sleep(0.5)
-        ((name, days),) = scene.timeline.rows_by_day.items()
-        ref = scene.timeline.files[name if kind == "archive" else index_name(name)]
-        put_back = scene.lose(ref)
-        if kind == "archive":
-            await scene.give_up(ref)
-            put_back()
-        await scene.until(lambda: scene.timeline.rows_by_day.keys() - {name})
-        assert [*scene.timeline.rows_by_day.values()] == [days]
 
     simulate(0, story)
 

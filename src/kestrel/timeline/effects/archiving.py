@@ -39,7 +39,6 @@ def cut_over(timeline: Prefix, record: records.Cutover) -> bool:
     timeline.archived, timeline.archived_time = record.through, record.through_time
     drop_files(timeline, [timeline.files[name] for name in record.removed if name in timeline.files])
     add_files(timeline, record.files)
-    timeline.rows_by_day.update(record.rows_by_day)
     note_late(timeline, [*record.amended.items()])
     note_revision(timeline, (start for start, _ in record.amended.values()))
     _note_advertisers(timeline, record.advertisers)

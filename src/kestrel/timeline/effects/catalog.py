@@ -15,7 +15,6 @@ def rewrite(timeline: Prefix, record: records.Rewrite) -> bool:
         return False
     drop_files(timeline, [timeline.files[name] for name in record.removed])
     add_files(timeline, record.added)
-    timeline.rows_by_day.update(record.rows_by_day)
     return True
 
 

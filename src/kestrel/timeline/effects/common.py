@@ -19,7 +19,6 @@ def add_files(timeline: Prefix, files: tuple[FileRef, ...]) -> None:
 def drop_files(timeline: Prefix, files: list[FileRef]) -> None:
     for file in files:
         del timeline.files[file.name]
-        timeline.rows_by_day.pop(file.name, None)
         if file.bucket:
             timeline.unheld[file.name] = file
 

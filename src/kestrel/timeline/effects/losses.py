@@ -129,7 +129,6 @@ def backfill(timeline: Prefix, record: records.Backfill) -> bool:
         return False
     drop_files(timeline, [timeline.files[name] for name in record.removed])
     add_files(timeline, record.added)
-    timeline.rows_by_day.update(record.rows_by_day)
     _add_refilled(timeline, [(file.start, file.end) for file in record.added if file.kind == "block"])
     for start, end in joined((max(start, timeline.floor), end) for start, end in record.minutes):
         mark_span(timeline, start, end, record.through, "amendment")
@@ -182,7 +181,6 @@ def relist(timeline: Prefix, record: records.Relisted) -> bool:
         return False
     drop_files(timeline, [timeline.files[name] for name in record.removed])
     add_files(timeline, record.added)
-    timeline.rows_by_day.update(record.rows_by_day)
     for name in record.names:
         timeline.absent.pop(name, None)
         timeline.given_up_blocks.pop(name, None)
