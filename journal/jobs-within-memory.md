@@ -37,7 +37,7 @@ What the step worker needs without jobs is measured, not estimated: a job that o
 
 ## Figures
 
-Three nodes and one partition, on a shared machine with a load of 25 to 47 on 32 cores. Each is one run. The caps were imitated: nodes saw a control
+Three nodes and one partition, on a shared machine with a load of 25 to 55, and at last 150, on 32 cores. Each is one run. The caps were imitated: nodes saw a control
 group's files, and a script killed the largest process of a node that was over its cap. No real control group was used.
 
 | Run | Cap, MiB | Largest node with its workers, MiB | Jobs shed; processes over the cap | Live requests refused |
@@ -45,6 +45,9 @@ group's files, and a script killed the largest process of a node that was over i
 | 60 million short rows of one advertiser: import, replay with a view, audit | 1,024 | 808 | 2; 0 | 0 of 1,936 |
 | The same, spread over three stripes | 1,024 | 715 | 0; 0 | 0 of 1,201 |
 | 110 million of 36 advertisers, beside 50,000 live events/s | 1,620, as the guide asks | 1,476 | 1; 0 | 0 of 11,111 |
+| 60 million in three partitions, with one cap for all three nodes | 3,072 in all | 972 | 3; 0 | 0 of 1,367 |
+| 100,000 unsorted events of 60 KB, spread over three stripes | 1,024 | 686 | 0; 0 | 0 of 1,616 |
+| A million of those in one log. **Stopped for lack of time after 800,000,** so its end is unknown. | 1,280 | 719 | 0; 0 | 0 of 7,851 |
 | A million campaigns, 10 million events, a view: 0.6.0 | 2,048 | 1,516 | 0; 0 | 0 of 274 |
 | The same now. The replay took 22 s, against 27. | 2,048 | 825 | 0; 0 | 0 of 270 |
 | A million campaigns in each of 30 minutes, all blocked, with a sum and a view. The replay took 372 s. | 2,048 | 1,812 | 1; 0 | 0 during the replay |
