@@ -202,6 +202,12 @@ def test_a_view_rejects_a_fraction_that_no_flag_makes_text(load):
     ]
 
 
+@pytest.mark.parametrize(("value", "key"), [(" tv", "tv"), ("NA", None)])
+def test_no_format_gives_a_view_a_key_that_a_text_table_would_not(load, value, key):
+    events, reasons = load({"Device Type": [value]}, nulls=("NA",))
+    assert measured(events) == [(0, key)] or (not events and "pass --key" in reasons[0])
+
+
 @pytest.mark.parametrize("flags", [{}, KEY])
 @pytest.mark.parametrize("value", ["2.38512E+16", 2.38512e16])
 def test_a_rounded_number_is_no_key(load, flags, value):

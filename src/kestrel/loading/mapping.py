@@ -156,8 +156,9 @@ class Mapping:
                     flag, reader = ("--amount", "sum") if wanted in self.summed else ("--key", "view")
                     pair = shlex.quote(wanted if name == wanted else f"{wanted}={name}")
                     advice = "spell it so in your flags" if name in flagged else f"pass {flag} {pair}"
+                    cause = "your flags move or drop it" if name == wanted else f"would miss {shown(name)}"
                     raise Invalid(
-                        f"a {reader} reads the field {shown(wanted)}, and would miss {shown(name)}; {advice}, "
+                        f"a {reader} reads the field {shown(wanted)}, and {cause}; {advice}, "
                         f"or --without {shlex.quote(wanted)} if it should not read that"
                     )
 

@@ -93,7 +93,7 @@ def fitted(
         is_odd |= is_either & (proven != {"."})
         if is_key:
             is_odd |= ~_match(raw, _PLAIN_KEY) | _match(raw, f'"(?:{values.ROUNDED})"')
-        if is_named and mapping.nulls:
+        if (is_named or is_key) and mapping.nulls:
             is_odd |= mask_of(pc.is_in(pc.ascii_trim(raw, '"'), pa.array(mapping.nulls, pa.string())))
         is_odd &= mask_of(pc.not_equal(raw, "null"))
         for row, value in zip(np.flatnonzero(is_odd).tolist(), raw.filter(is_odd).to_pylist(), strict=True):
@@ -144,7 +144,7 @@ def _read(
 
 
 def _reaches(value: str, read: str | None, is_amount: bool) -> bool:
-    """Whether a value does for its sum or view as it is written. A view takes any text, and no list or object."""
-    if is_amount:
-        return (read or "") == _text(value) or (value[0] != '"' and read is not None)
-    return value[0] in '"[{'
+    """Whether a value does for its sum or view as it is written. No flag makes a key of a list or object."""
+    if value[0] == '"':
+        return (read or "") == _text(value)
+    return read is not None if is_amount else value[0] in "[{"

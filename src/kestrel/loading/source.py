@@ -142,10 +142,9 @@ class Source:
     @property
     def warnings(self) -> list[str]:
         """What was read in a way that the file's writer may not have meant."""
-        found = []
-        if self._bad_line:
-            found.append(f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD")
-        return found
+        if not self._bad_line:
+            return []
+        return [f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD"]
 
     @property
     def _bad_line(self) -> int | None:
