@@ -68,8 +68,10 @@ def test_a_sum_keeps_its_six_places_until_an_order_names_it():
 def test_personal_fields_are_known_in_any_spelling():
     names = "ip IP \uff49\uff50 ip_address clientIP X-Forwarded-For remote_addr ipv6 device.ip userAgent User-Agent UA"
     more = "user USER user_id userIdHash uid device_id idfa email_sha256 ID event_id Time timestamp"
+    more += " c-ip cs(User-Agent) end_user_ip publisher_user_id advertising_id session_id mac_address phone_number"
     assert [name for name in [*names.split(), *more.split(), " ip "] if not is_personal(name)] == []
     others = "zip vip country device user_type new_user ip_country ua_family creative_id client_id browser source"
+    others += " app_id publisher_id advertiser_id cid session_type"
     assert [*filter(is_personal, others.split())] == []
 
 

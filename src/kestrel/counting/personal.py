@@ -3,10 +3,13 @@
 import re
 import unicodedata
 
-_WHOSE = "x|http|cf|req|request|client|remote|user|visitor|device|browser|buyer|source|src|real|true|connecting|hashed"
+_WHOSE = (
+    "x|c|cs|http|cf|req|request|client|remote|end|user|visitor|device|browser|buyer|publisher|app|source|src|real|true"
+    "|connecting|hashed"
+)
 _PERSON = (
     "ip|ua|useragent|user|username|visitor|uid|cookie|email|deviceid|ifa|idfa|idfv|gaid|aaid|maid"
-    "|remoteaddr|forwardedfor|xff"
+    "|advertisingid|sessionid|macaddress|phonenumber|remoteaddr|forwardedfor|xff"
 )
 _FORM = "id|addr|address|v?[46]|str|string|raw|hash|hashed|md5|sha1|sha256"
 _NAME = re.compile(f"({_WHOSE})*({_PERSON})({_FORM})*|(event)?(id|time|timestamp)")
