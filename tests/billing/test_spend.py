@@ -205,7 +205,7 @@ def test_a_pacing_token_follows_spend_through_a_takeover_and_an_outage(start_clu
     ):
         assert cluster.get(f"/v1/{path}", token=token).status == 403
     kinds = ("analyst",), ("finance",), ("ingest",), ("advertiser", names[0])
-    assert [cluster.get("/v1/spend", token=cluster.token(*kind)).status for kind in kinds] == [200, 403, 403, 403]
+    assert [cluster.get("/v1/spend", token=cluster.token(*kind)).status for kind in kinds] == [200, 200, 403, 403]
 
     cluster.kill(cluster.leader(0))
     third = wait_until(lambda: not (answer := spend(after=second["cursor"]))["unknown"] and answer)

@@ -92,6 +92,11 @@ class CountsReader:
                 if not space.view:
                     self._types[space].append(adder)
 
+    @property
+    def has_types(self) -> bool:
+        """Whether `tallies` can say more than `counts`."""
+        return bool(self._types)
+
     def read(self, advertiser: str, campaign: str | None, most_rows: int | None = None) -> list[Bucket]:
         buckets = [*map(Bucket, self.counts(advertiser, campaign, most_rows))]
         for index, mark in self.marks(advertiser).items():

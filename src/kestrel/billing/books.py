@@ -7,6 +7,7 @@ from typing import Annotated, Literal, TypeVar
 from msgspec import Struct, msgpack
 
 from kestrel import levels
+from kestrel.billing.caps import Balances, Drifts
 from kestrel.billing.money import Rates, TypePrice
 from kestrel.billing.stored import UNDATED, decode
 from kestrel.billing.usage import Parts, TypeUsage, Usage
@@ -34,6 +35,7 @@ Cause = Literal["amendment", "epoch", "rates"]
 INVOICE = "inv-"
 FINAL = "final-"
 EPOCH = "epoch-"
+CREDIT = "credit-"
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):
@@ -57,6 +59,30 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
         return Usage(self.impressions, self.clicks, self.types)
 
 
+class Overdelivery(Struct, frozen=True, array_like=True, gc=False):
+    """What a budget takes off a period's lines, as a negative amount; or a change of that, which has causes."""
+
+    owner: str
+    amount: str
+    causes: tuple[Cause, ...] = ()
+
+
+class Opening(Struct, frozen=True, array_like=True):
+    """What the minutes before a period had used of its budgets."""
+
+    balances: Balances
+    drifts: Drifts
+
+
+class Credit(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    amount: str
+    currency: str
+    notice: str
+    posted_at: int
+    by: Author | None = None
+
+
 class Charge(Struct, frozen=True, array_like=True):
     """What one invoice bills for one period."""
 
@@ -70,6 +96,8 @@ class Charge(Struct, frozen=True, array_like=True):
     """Adjustments: the id of the period's own invoice."""
     restated: tuple[Line, ...] = ()
     """Adjustments: the lines that their campaigns would have if the period were invoiced now."""
+    overdelivery: Annotated[tuple[Overdelivery, ...], levels.Since(7)] = ()
+    opening: Annotated[Opening | None, levels.Since(7)] = None
 
     @property
     def period(self) -> Period:
@@ -123,6 +151,9 @@ class Invoice(Positioned, frozen=True, array_like=True):
     """False if raw records of its period had expired when it was issued."""
     incomplete: tuple[Period, ...] = ()
     """The minutes that it bills or adjusts, and whose counts an accepted loss may have left too low."""
+    credits: Annotated[tuple[Credit, ...], levels.Since(7)] = ()
+    budget_changes: Annotated[int, levels.Since(7)] = 0
+    """How many changes of budgets were known."""
 
     @property
     def digits(self) -> int:
@@ -242,8 +273,10 @@ def invoice_id(partition: int, advertiser: str, invoice: Invoice, level: int) ->
     period = (invoice.number, invoice.number) if invoice.only_adjusts else invoice.period
     if level < 7:
         return period_id(partition, advertiser, *period)
+    credited = [(each.id, each.amount) for each in invoice.credits]
     charges = [(charge.period, charge.lines) for charge in (invoice.charge, *invoice.adjustments)]
-    billed = msgpack.encode((invoice.currency, invoice.total, charges), order="sorted")
+    less = [*(each.overdelivery for each in (invoice.charge, *invoice.adjustments)), credited]
+    billed = msgpack.encode((invoice.currency, invoice.total, charges, *(less if any(less) else ())), order="sorted")
     return period_id(partition, advertiser, *period) + hashlib.blake2b(billed, digest_size=8).hexdigest()
 
 

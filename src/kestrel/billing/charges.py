@@ -1,12 +1,12 @@
 """Prices a period's counts, and works out what is still due for a period that has been billed. Pure."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from decimal import Decimal
 
 from msgspec import Struct
 
-from kestrel.billing.books import Billable, Cause, Charge, Count, Epochs, Invoice, Line, Period
+from kestrel.billing.books import Billable, Cause, Charge, Count, Credit, Epochs, Invoice, Line, Period
 from kestrel.billing.money import Price, TypePrice, add_up
 from kestrel.billing.tariff import Tariff
 from kestrel.billing.usage import NOTHING, Usage
@@ -59,6 +59,21 @@ def charges_of(invoice: Invoice) -> tuple[Charge, ...]:
 
 def amount_of(lines: Iterable[Line], digits: int = 0) -> Decimal:
     return add_up((Decimal(line.amount) for line in lines), digits)
+
+
+def total_of(charges: Iterable[Charge], credits: Iterable[Credit], digits: int = 0) -> Decimal:
+    amounts = [
+        text for each in charges for text in (*(x.amount for x in each.lines), *(x.amount for x in each.overdelivery))
+    ]
+    return add_up([*map(Decimal, amounts), *(Decimal(credit.amount).copy_negate() for credit in credits)], digits)
+
+
+def costs(parts: Mapping[int, Billable], tariff: Tariff) -> Iterator[tuple[str, Decimal]]:
+    """The campaign and unrounded amount of each line that has a price."""
+    for campaign, traffic in _by_campaign(parts).items():
+        yield from (
+            (campaign, each.cost(usage)) for each, usage in _by_price(campaign, traffic, tariff).items() if each
+        )
 
 
 def price(parts: Mapping[int, Billable], tariff: Tariff, digits: int) -> tuple[Line, ...]:
@@ -233,11 +248,15 @@ def _reprices_missing(campaign: str, traffic: Traffic, tariff: Tariff, revision:
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:
     """One for each price, in the order in which they first applied. Traffic without a price costs nothing."""
+    return [_line(campaign, usage, each, digits) for each, usage in _by_price(campaign, traffic, tariff).items()]
+
+
+def _by_price(campaign: str, traffic: Traffic, tariff: Tariff) -> dict[Price | None, Usage]:
     usages: dict[Price | None, Usage] = {}
     for start, usage in traffic:
         each = tariff.price(start, campaign)
         usages[each] = usages.get(each, NOTHING) + usage
-    return [_line(campaign, usage, each, digits) for each, usage in usages.items()]
+    return usages
 
 
 def _line(campaign: str, usage: Usage, price: Price | None, digits: int) -> Line:

@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from kestrel.billing import ledger
 from kestrel.billing.books import Count, Period, View
+from kestrel.billing.budgets import REACH
 from kestrel.billing.indexes import index_day
 from kestrel.billing.periods import count_periods
 from kestrel.billing.stored import decode, encode
@@ -14,15 +15,11 @@ from kestrel.billing.usage import Parts
 from kestrel.billing.volumes import Entry
 from kestrel.errors import Conflict, Expired
 from kestrel.serving.calendar import edges, zone_named
-from kestrel.settings import DAY_MINUTES
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
-
-REACH = 2 * DAY_MINUTES
-"""Longer than any local day."""
 
 
 def filed_until(timeline: Timeline) -> int:

@@ -7,16 +7,16 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.billing import days
-from kestrel.billing.books import EPOCH, INVOICE, SHARED, Invoice, View, invoices_in
+from kestrel.billing.books import CREDIT, EPOCH, INVOICE, SHARED, Invoice, View, invoices_in
 from kestrel.billing.drafting import record_of
-from kestrel.billing.money import RATES_KEY
+from kestrel.billing.money import BUDGETS_KEY, RATES_KEY
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import TABLE
 from kestrel.storage.store import FileStore
 from kestrel.timeline.records import Book
 from kestrel.timeline.timeline import Timeline
 
-KINDS = (RATES_KEY, TABLE, INVOICE, EPOCH)
+KINDS = (RATES_KEY, TABLE, BUDGETS_KEY, CREDIT, INVOICE, EPOCH)
 """How their keys begin. To have a new kind recorded and restored, list it here. Its entries must never change."""
 BYTES_AT_ONCE = 32 * limits.MIB
 

@@ -1,5 +1,6 @@
 """Writes the JSON of rates and invoices. It runs in a worker, and gives it in pieces that a loop can pass on."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
@@ -10,10 +11,13 @@ import msgspec
 from msgspec.structs import asdict
 
 from kestrel import limits
-from kestrel.billing.books import Charge, Heading, Invoice, Line, View, no_such_invoice, partition_in, period_id
+from kestrel.billing.books import Charge, Credit, Heading, Invoice, Line, View, no_such_invoice, partition_in, period_id
+from kestrel.billing.budgets import read_plan
+from kestrel.billing.credits import read_credits
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, with_table
 from kestrel.errors import Invalid, NotFound
+from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.times import format_minute, format_time
 
@@ -42,22 +46,26 @@ def current_rates(store: FileStore, books: View, now: int) -> Pieces:
     tariff = read_tariff(store, books)
     if (minute := next_minute(tariff, now)) < tariff.priced_from:
         raise NotFound(f"advertiser {books.advertiser} has no rates before {format_minute(tariff.priced_from)}")
-    return as_json(tariff.rates_at(minute))
+    return as_json(read_plan(store, books, tariff).shown(tariff.rates_at(minute), minute))
 
 
 def rate_history(store: FileStore, books: View, now: int, since: int, shows_author: bool) -> Pieces:
     tariff, history, size = read_tariff(store, books), [], 0
-    starts = tariff.starts(tariff.at(max(since, tariff.priced_from)).start)
+    plan = read_plan(store, books, tariff)
+    starts = plan.starts(tariff.priced_from, END_OF_TIME)
+    starts = starts[max(0, bisect_right(starts, since) - 1) :]
+    budgeted = {change.start: change for change in plan.changes}
     for start, end in zip(starts, [*starts[1:], None], strict=True):
-        revision = tariff.at(start)
+        revision, change = tariff.at(start), budgeted.get(start)
+        last = change if change and (revision.start < start or change.set_at > (revision.set_at or 0)) else revision
         entry = {
             "from": format_minute(start) if start else None,
             "to": end and format_minute(end),
-            "set_at": revision.set_at and format_time(revision.set_at),
+            "set_at": last.set_at and format_time(last.set_at),
             "minor_unit": revision.digits,
-            "rates": tariff.rates_at(start),
+            "rates": plan.shown(tariff.rates_at(start), start),
         }
-        encoded = msgspec.json.encode(entry | {"by": revision.by} if shows_author and revision.by else entry)
+        encoded = msgspec.json.encode(entry | {"by": last.by} if shows_author and last.by else entry)
         if (size := size + len(encoded)) > HISTORY_BYTES:
             raise Invalid(f"the history would take over {HISTORY_BYTES // limits.MIB} MiB; give a later `from`")
         history.append(msgspec.Raw(encoded))
@@ -68,6 +76,21 @@ def rate_history(store: FileStore, books: View, now: int, since: int, shows_auth
 def invoice_list(store: FileStore, books: View) -> Pieces:
     by_period = sorted(books.invoices(store, Heading).items(), key=lambda item: item[1].period)
     return as_json({"advertiser": books.advertiser, "invoices": [_heading(*item) for item in by_period]})
+
+
+def credit_list(store: FileStore, books: View, shows_author: bool) -> Pieces:
+    listed = {each.id: name for name, invoice in books.invoices(store, Invoice).items() for each in invoice.credits}
+    posted = [credit(each, shows_author) | {"invoice": listed.get(each.id)} for each in read_credits(store, books)]
+    return as_json({"advertiser": books.advertiser, "credits": posted})
+
+
+def credit(credit: Credit, shows_author: bool) -> Json:
+    about = {"currency": credit.currency, "posted_at": format_time(credit.posted_at)}
+    return _credit(credit) | about | ({"by": credit.by} if shows_author and credit.by else {})
+
+
+def _credit(credit: Credit) -> Json:
+    return {"id": credit.id, "amount": credit.amount, "notice": credit.notice}
 
 
 def stored_invoice(store: FileStore, books: View, name: str, shows_author: bool) -> Pieces:
@@ -83,19 +106,27 @@ def invoice(
     for charge in invoice.adjustments:
         corrects = charge.corrects or period_id(partition_in(name) or 0, books.advertiser, *charge.period)
         adjustments += _adjustments(corrects, charge)
+    rates = with_table(invoice.rates, invoice.table, partial(books.need, store))
+    if invoice.budget_changes and not invoice.only_adjusts:
+        plan = read_plan(store, books, read_tariff(store, books)).as_of(invoice.revision, invoice.budget_changes)
+        rates = plan.shown(rates, invoice.end - 1)
     answer = {
         **_heading(name, invoice),
         "advertiser": books.advertiser,
         "tz": invoice.rates.tz,
         "lines": list(map(_dated_line if invoice.revision else line, invoice.charge.lines)),
         "adjustments": adjustments,
-        "rates": with_table(invoice.rates, invoice.table, partial(books.need, store)),
+        "rates": rates,
         "basis": [
             {**_range(start, end), "epoch": epoch, "position": invoice.position}
             for charge in (invoice.charge, *invoice.adjustments)
             for start, end, epoch in charge.epochs
         ],
     }
+    if invoice.budget_changes:
+        answer["overdelivery"] = [each for charge in (invoice.charge, *invoice.adjustments) for each in _capped(charge)]
+    if invoice.credits:
+        answer["credits"] = [*map(_credit, invoice.credits)]
     if others := invoice.other_currencies:
         answer["other_currencies"] = [{"id": name, "currency": code, "total": total} for name, code, total in others]
     if not invoice.recountable:
@@ -125,6 +156,16 @@ def _range(start: int, end: int) -> Json:
 def _heading(name: str, heading: Heading) -> Json:
     about = {"issued_at": format_time(heading.issued_at), "currency": heading.currency, "total": heading.total}
     return {"id": name, **_range(heading.start, heading.end), **about}
+
+
+def _capped(charge: Charge) -> Iterator[Json]:
+    for each in charge.overdelivery:
+        entry = {"campaign": each.owner or None, "amount": each.amount}
+        yield (
+            entry | {"invoice": charge.corrects, **_range(*charge.period), "causes": each.causes}
+            if charge.corrects
+            else entry
+        )
 
 
 def _adjustments(corrects: str, charge: Charge) -> Iterator[Json]:

@@ -8,8 +8,10 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import charges, days, documents, ledger
+from kestrel.billing import budgets, charges, credits, days, documents, ledger
+from kestrel.billing.balances import History
 from kestrel.billing.books import (
+    CREDIT,
     FINAL,
     SHARED,
     Heading,
@@ -24,9 +26,10 @@ from kestrel.billing.books import (
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.late import EpochChanges, duplicates_versions, late_events
-from kestrel.billing.money import RATES_KEY, NewRates, Rates, check_types
+from kestrel.billing.money import RATES_KEY, RESIDENT_KEYS, NewRates, Rates, check_types
+from kestrel.billing.overdelivery import Capper
 from kestrel.billing.stored import decode, encode
-from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
+from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise, with_entries
 from kestrel.billing.volumes import write_volume
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.types import BUILT_IN_TYPES
@@ -67,6 +70,7 @@ class Pricing(Struct, frozen=True):
     floor: int
     if_done: bool = False
     types: tuple[str, ...] = BUILT_IN_TYPES
+    level: int = 7
 
 
 class Drafting(Struct, frozen=True):
@@ -103,17 +107,17 @@ class Drafting(Struct, frozen=True):
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
     new = decode_json(bytes(body), NewRates)
     new.check()
-    rates, tariff = (
-        Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns, new.prices or UNSET),
-        _tariff(store, job),
-    )
+    written = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns, new.prices or UNSET, new.budgets)
+    (rates, named), tariff = budgets.split_budgets(written), _tariff(store, job)
     check_types(rates, job.types)
     minute = _first_minute(job, tariff, new.start)
     until = tariff.next_change(minute) if tariff else None
-    answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
+    answer = documents.new_rates(NewPrices(written, None if new.start is None else minute), until)
+    orders = [budgets.Order(minute, named, new.start is not None)]
     if job.if_done:
-        return _done(job, tariff, [Change(minute, rates)], new.tz, answer)
+        return _done(store, job, tariff, [Change(minute, rates)], orders, new.tz, answer)
     entries = revise(tariff, [Change(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
+    entries |= _budget_entries(store, job, tariff, entries, orders)
     return Booking(_rates_record(store, job, tariff, entries, minute), answer)
 
 
@@ -121,7 +125,7 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
     order, tariff = decode_json(bytes(body), RatesEdits), _tariff(store, job)
     editor = Editor(tariff, zone := (tariff.tz if tariff else "UTC") if order.tz is None else order.tz)
     zone_named(zone)
-    edits: dict[int, RatesEdit] = {}
+    edits, orders = dict[int, RatesEdit](), []
     for edit in order.edits:
         edit.check()
         minute = _first_minute(job, tariff, edit.start)
@@ -130,7 +134,8 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
             editor.notes.append(f"the change begins with the first rates, at {format_minute(minute)}")
         if minute in edits or (edit.start is None and len(order.edits) > 1):
             raise Invalid("there are several changes, so each needs a date of its own")
-        edits[minute] = edit
+        edits[minute], named = budgets.split_budgets(edit)
+        orders.append(budgets.Order(minute, named, edit.start is not None))
     if not (edits or tariff):
         raise Invalid("the rates need a currency, such as --currency USD")
     changes = list(editor.revisions(edits)) if edits else []
@@ -138,7 +143,7 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         check_types(change.rates, job.types)
     answer = documents.as_json({"notes": editor.notes})
     if job.if_done and not order.dry_run:
-        return _done(job, tariff, changes, zone, answer)
+        return _done(store, job, tariff, changes, orders, zone, answer)
     issued = job.books.invoices(store, Heading)
     entries = revise(tariff, changes, job.by, job.now, job.floor, issued)
     if tariff and not entries and zone != tariff.tz:
@@ -146,13 +151,36 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         last = tariff.starts()[-1]
         restated = Change(last, replace(tariff.rates_at(last), tz=zone))
         entries = revise(tariff, [restated], job.by, job.now, job.floor, issued)
+    entries |= _budget_entries(store, job, tariff, entries, orders)
     if order.dry_run:
         return Booking(None, answer, is_dry_run=True)
     return Booking(_rates_record(store, job, tariff, entries, min(edits, default=None)), answer)
 
 
-def _done(job: Pricing, tariff: Tariff | None, changes: list[Change], zone: str, answer: documents.Pieces) -> Booking:
-    if not (tariff and tariff.tz == zone and all(tariff.has(each.start, each.rates) for each in changes)):
+def book_credit(store: FileStore, job: Pricing, new: credits.NewCredit, shows_author: bool) -> Booking:
+    credit, is_new = credits.note_credit(store, job.books, new, job.by, job.now)
+    record = record_of(store, job.partition, job.books, {CREDIT + new.id: encode(credit)}, None) if is_new else None
+    return Booking(record, documents.as_json(documents.credit(credit, shows_author)))
+
+
+def _budget_entries(
+    store: FileStore, job: Pricing, tariff: Tariff | None, prices: Mapping[str, bytes], orders: list[budgets.Order]
+) -> dict[str, bytes]:
+    before = budgets.read_plan(store, job.books, tariff) if tariff else None
+    return budgets.revise_budgets(before, with_entries(tariff, prices), orders, job.by, job.now, job.floor, job.level)
+
+
+def _done(
+    store: FileStore,
+    job: Pricing,
+    tariff: Tariff | None,
+    changes: list[Change],
+    orders: list[budgets.Order],
+    zone: str,
+    answer: documents.Pieces,
+) -> Booking:
+    has_prices = tariff and tariff.tz == zone and all(tariff.has(each.start, each.rates) for each in changes)
+    if not has_prices or _budget_entries(store, job, tariff, {}, orders):
         raise not_done(f"the rates of {job.books.advertiser}")
     return Booking(None, answer, is_dry_run=True)
 
@@ -237,7 +265,13 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
     changes = EpochChanges(store, timeline.schedule, job.shared, job.rules)
     since = charges.Since(late, cache(changes.sums), cache(changes.may_admit), timeline.incomplete_in)
-    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since)
+    waiting, caps = credits.waiting(credits.read_credits(store, books), issued.values()), None
+    if plan := budgets.read_plan(store, books, tariff):
+        history = History.of(timeline, job.blocks)
+        if (first := history.first_counted(plan)) < (last := max(end for _, end in counts)):
+            timeline.check_complete(first, last, books.advertiser)
+        caps = Capper(store, history, books, plan, counts, issued.values(), timeline.switched)
+    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting)
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
         ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)
@@ -264,7 +298,7 @@ def record_of(
     settled: int | None = None,
 ) -> Book:
     is_large = sum(map(len, entries.values())) > LOGGED_BYTES
-    large = {key: value for key, value in entries.items() if is_large and key != RATES_KEY}
+    large = {key: value for key, value in entries.items() if is_large and key not in RESIDENT_KEYS}
     files = (write_volume(store, partition, sorted(indexed(books.advertiser, large))),) if large else ()
     key, small = next(iter(entries)), {key: value for key, value in entries.items() if key not in large}
     return Book(books.advertiser, books.version, key, small.pop(key, b""), start, small, files, settled)

@@ -16,7 +16,7 @@ from msgspec import UNSET, Meta, Struct, field, json
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing.money import PRICES, TYPE_PRICES, CampaignRates, Rates, TypePrice, check_terms
+from kestrel.billing.money import PRICES, TYPE_PRICES, CampaignRates, NamedBudgets, Rates, TypePrice, check_terms
 from kestrel.billing.tariff import Change, Field, Revision, Tariff
 from kestrel.errors import Invalid
 from kestrel.times import format_minute
@@ -36,9 +36,10 @@ class RatesEdit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
     campaigns: dict[str, CampaignRates] = {}
     replaces: bool = False
     prices: dict[str, TypePrice] = {}
+    budgets: NamedBudgets = UNSET
 
     def check(self) -> None:
-        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices), self.campaigns)
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices, self.budgets), self.campaigns)
 
 
 class RatesEdits(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -179,7 +180,7 @@ class Editor:
     def _rates(self, revision: Revision) -> _Terms:
         rates, copies = revision.rates, self._read_copies(revision.copies) if revision.copies else frozenset()
         campaigns = self._read_table(revision.table) if revision.table else rates.campaigns
-        return _Terms(rates.currency, self._tz, rates.cpm, rates.cpc, campaigns, rates.prices, copies)
+        return _Terms(rates.currency, self._tz, rates.cpm, rates.cpc, campaigns, rates.prices, copies=copies)
 
 
 def _with_predecessors(revisions: Sequence[Revision]) -> dict[int, list[tuple[Revision | None, Revision]]]:

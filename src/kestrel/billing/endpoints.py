@@ -11,17 +11,18 @@ from weakref import WeakValueDictionary
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.billing import leader, relay
 from kestrel.billing.books import Period, no_such_invoice, partition_in
+from kestrel.billing.credits import NewCredit
 from kestrel.billing.evidence import Cursor
 from kestrel.billing.spend import endpoint as spend
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.errors import Conflict, Invalid, Unconfirmed
 from kestrel.hints import IF_DONE, VERSION_HEADER
 from kestrel.http.api import Access, Api
-from kestrel.http.messages import JSON, Reply, Request
-from kestrel.http.tokens import check_name
+from kestrel.http.messages import JSON, Forbidden, Reply, Request
+from kestrel.http.tokens import Kind, check_name
 from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
@@ -59,6 +60,8 @@ def install(node: Host, api: Api) -> None:
     write_rates = partial(_write_rates, node, asyncio.Lock(), WeakValueDictionary())
     api.route("PUT", "/v1/advertisers/{advertiser}/rates", write_rates)
     api.route("PATCH", "/v1/advertisers/{advertiser}/rates", write_rates)
+    api.route("POST", "/v1/advertisers/{advertiser}/credits", partial(_post_credit, node), body_bytes=_ORDER_BYTES)
+    api.route("GET", "/v1/advertisers/{advertiser}/credits", partial(_list_credits, node))
     api.route("POST", "/v1/invoices", partial(_issue, node), body_bytes=_ORDER_BYTES)
     api.route("GET", "/v1/invoices", partial(_list, node), Access.ADVERTISER)
     api.route("GET", "/v1/invoices/{id}", partial(_show, node), Access.ADVERTISER)
@@ -110,6 +113,23 @@ async def _write_once(node: Host, write: leader.SetRates, repeat: bool) -> relay
             return await source.ask_leader(node, write.partition, check, relay.Document)
         except Conflict:
             raise lost from None
+
+
+async def _post_credit(node: Host, request: Request) -> Reply:
+    (credit := request.json(NewCredit)).check()
+    levels.require(node.view.level, "a credit", 7)
+    partition, by = _partition_of(node, request.advertiser), await author_of(node.view, request)
+    return await _ask(
+        node, partition, leader.PostCredit(partition, request.advertiser, credit, by, sees_authors(request))
+    )
+
+
+async def _list_credits(node: Host, request: Request) -> Reply:
+    if request.token and request.token.kind not in (Kind.ADMIN, Kind.FINANCE):
+        raise Forbidden("credits need a finance or admin token")
+    levels.require(node.view.level, "a credit", 7)
+    partition = _partition_of(node, request.advertiser)
+    return await _ask(node, partition, leader.ListCredits(partition, request.advertiser, sees_authors(request)))
 
 
 async def _issue(node: Host, request: Request) -> Reply:

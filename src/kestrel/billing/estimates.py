@@ -3,6 +3,7 @@
 import dataclasses
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 from typing import Annotated
 
 import numpy as np
@@ -15,9 +16,12 @@ from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
 from kestrel.archive.series import Series
 from kestrel.archive.tally import count_parts
-from kestrel.billing import charges, ledger
+from kestrel.billing import balances, charges, ledger
+from kestrel.billing.balances import History
 from kestrel.billing.books import Billable, View
-from kestrel.billing.money import EXACT_DIGITS, RATES_KEY, rounded
+from kestrel.billing.budgets import Plan, has_budgets, read_plan
+from kestrel.billing.caps import OWN, ZERO
+from kestrel.billing.money import EXACT, EXACT_DIGITS, RATES_KEY, add_up, rounded
 from kestrel.billing.periods import read_parts
 from kestrel.billing.tariff import read_tariff
 from kestrel.billing.usage import NOTHING, Parts, TypeUsage, Usage
@@ -26,6 +30,7 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import between, replay_end
 from kestrel.counting.spaces import MARK
+from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.comparing import served_and_staged, totals_by_campaign
 from kestrel.slowpath.replay import screen_range
@@ -44,6 +49,8 @@ class Change(Struct):
     types: dict[str, TypeUsage] | UnsetType = UNSET
     unrounded: Annotated[str | UnsetType, levels.Since(7, ignorable=True)] = UNSET
     """The amount. A preview's total is rounded once, or many small changes would add up to nothing."""
+    billed: Annotated[str | UnsetType, levels.Since(7)] = UNSET
+    """The change in what is billed, if the advertiser has budgets. Unrounded until it is shown."""
 
     @classmethod
     def of(cls, advertiser: str, parts: Mapping[int, Billable], currency: str | None, amount: str | None) -> "Change":
@@ -72,9 +79,29 @@ class Unfinished(Struct, frozen=True):
         return cls(timeline.settings, files, schedule, epoch, start, end)
 
 
-def price_unfinished(store: FileStore, books: Mapping[str, View], unfinished: Unfinished) -> list[Change]:
+class Served(Struct, frozen=True):
+    """The counts in force, which tell how much budgets have left."""
+
+    history: History
+    unfinished: Unfinished
+
+    @classmethod
+    def of(cls, timeline: Timeline, epoch: Epoch, books: Mapping[str, View]) -> "Served | None":
+        if not any(map(has_budgets, books.values())):
+            return None
+        history = History.of(timeline, visible_blocks(timeline, timeline.kept, timeline.exact_until))
+        return cls(history, replace(Unfinished.of(timeline, epoch, timeline.exact_until), end=END_OF_TIME))
+
+    @property
+    def files(self) -> list[FileRef]:
+        return [*self.history.blocks, *self.unfinished.files]
+
+
+def price_unfinished(
+    store: FileStore, books: Mapping[str, View], unfinished: Unfinished, served: Served | None = None
+) -> list[Change]:
     """For an epoch without a replay."""
-    return price_preview(store, (), unfinished.schedule, unfinished.epoch.number, 0, 0, (), books, unfinished)
+    return price_preview(store, (), unfinished.schedule, unfinished.epoch.number, 0, 0, (), books, unfinished, served)
 
 
 def price_preview(
@@ -87,12 +114,14 @@ def price_preview(
     frozen: Sequence[Range],
     books: Mapping[str, View],
     unfinished: Unfinished | None = None,
+    served: Served | None = None,
 ) -> list[Change]:
     """Each minute is priced at its own rates. An advertiser has one change for each of its currencies."""
     until = min(end, replay_end(schedule, epoch))
     switched = keeping(frozen, schedule, [(0, Epoch(epoch))])
     exact = _compare(store, blocks, schedule, epoch, start, end, frozen) if start < end else {}
     live, changes = _recount(store, unfinished) if unfinished else {}, []
+    provisional = _count_served(store, served.unfinished) if served else {}
     for advertiser in dict.fromkeys([*exact, *live]):
         parts = {start: exact[advertiser][0]} if advertiser in exact else {}
         if advertiser not in books or RATES_KEY not in books[advertiser].unfiled:
@@ -100,13 +129,17 @@ def price_preview(
             changes.append(Change.of(advertiser, parts, None, None))
             continue
         tariff = read_tariff(store, books[advertiser])
-        if parts and len(starts := tariff.starts(start, until)) > 1:
+        plan, billed = read_plan(store, books[advertiser], tariff), None
+        if parts and len(starts := plan.stretches(start, until)) > 1:
             parts = {}
             for sign, shown in (1, switched), (-1, schedule):
                 for first, bucket in read_parts(store, blocks, shown, advertiser, [*starts, until]):
                     signed = {name: NOTHING.plus(Usage.of(tally), sign) for name, tally in bucket.items()}
                     ledger.add_to(parts, {first: signed})
         ledger.add_to(parts, live.get(advertiser, {}))
+        if plan and served:
+            own_served = provisional.get(advertiser, {})
+            billed = _change_in_billed(store, served.history, books[advertiser], plan, own_served, parts)
         by_currency: dict[str, dict[int, Billable]] = defaultdict(dict)
         for first, part in parts.items():
             by_currency[tariff.at(first).rates.currency][first] = part
@@ -114,24 +147,56 @@ def price_preview(
             if (lines := charges.price(own, tariff, EXACT_DIGITS)) or len(by_currency) == 1:
                 amount = charges.amount_of(lines)
                 change = Change.of(advertiser, own, currency, f"{rounded(amount, tariff.at(min(own)).digits):f}")
-                changes.append(replace(change, unrounded=f"{amount:f}"))
+                capped = UNSET if billed is None else f"{billed.get(currency, ZERO):f}"
+                changes.append(replace(change, unrounded=f"{amount:f}", billed=capped))
     return changes
+
+
+def _change_in_billed(
+    store: FileStore, history: History, books: View, plan: Plan, provisional: Parts, changes: Parts
+) -> dict[str, Decimal]:
+    """By currency. It reaches beyond the changed minutes, since they leave more or less for the later ones."""
+    first, tariff = history.first_counted(plan), plan.tariff
+    starts = plan.stretches(first, max(first, history.end, *(minute + 1 for minute in (*provisional, *changes))))
+    costs = history.costs(store, books.advertiser, tariff, [*(s for s in starts if s < history.end), history.end])
+    balances.add_usage(costs, tariff, starts, provisional)
+    opening, found = balances.balances_at(store, history, books, plan, first), defaultdict[str, list[Decimal]](list)
+    for minute in (minute for minute in changes if minute < first):  # Before any budget.
+        found[tariff.at(minute).rates.currency] += (
+            cost for _, cost in charges.costs({minute: changes[minute]}, tariff)
+        )
+    for sign in -1, 1:
+        used = opening.copy()
+        for start, each in sorted(costs.items()):
+            if shares := used.bill(start, plan.at(start), each):
+                found[tariff.at(start).rates.currency].append(EXACT.multiply(shares[OWN].billed, sign))
+        balances.add_usage(costs, tariff, starts, changes)
+    return {currency: add_up(amounts) for currency, amounts in found.items()}
+
+
+def _count_served(store: FileStore, job: Unfinished) -> dict[str, Parts]:
+    found = defaultdict[str, Parts](dict)
+    for (advertiser, campaign, minute), tally in _count(store, job, job.schedule).tallies().items():
+        found[advertiser].setdefault(minute, {})[campaign] = Usage.of(tally)
+    return found
+
+
+def _count(store: FileStore, job: Unfinished, schedule: Schedule) -> Series:
+    selection = Selection(Minutes(job.start, job.end))
+    parts = selection.parts(store, job.files)
+    afresh = is_unjudged(selection, parts, schedule)
+    verdicts = find_duplicates(store, job.settings, job.files, selection, schedule) if afresh else None
+    return count_parts(Counter(), selection, parts, schedule, verdicts)[0]
 
 
 def _recount(store: FileStore, job: Unfinished) -> dict[str, Parts]:
     """By advertiser and minute, what the epoch would add to the valid counts of those whose counts it changes."""
     if job.start >= job.end:
         return {}
-    epoch, selection = job.epoch, Selection(Minutes(job.start, job.end))
-    if epoch.needs_screening():
+    if (epoch := job.epoch).needs_screening():
         exempt = screen_range(store, job.settings, job.files, epoch, 0, END_OF_LOG, job.start, job.end)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
-    parts, sides = selection.parts(store, job.files), []
-    for schedule in job.schedule, [(0, epoch)]:
-        afresh = is_unjudged(selection, parts, schedule)
-        verdicts = find_duplicates(store, job.settings, job.files, selection, schedule) if afresh else None
-        sides.append(count_parts(Counter(), selection, parts, schedule, verdicts)[0])
-    return _differences(*sides)
+    return _differences(_count(store, job, job.schedule), _count(store, job, [(0, epoch)]))
 
 
 def _compare(

@@ -140,7 +140,9 @@ def read_evidence(store: FileStore, job: Job) -> tuple[pa.Table, Cursor | None]:
         schema, columns["value"] = TYPED_SCHEMA, _values(_pinned(store, job, charge), job.minutes, minute, records)
     table = pa.table(columns).select(schema.names).cast(schema)
     if charge is not invoice.charge:
-        table = table.filter(pc.is_in(table["campaign"], pa.array([line.campaign for line in charge.lines])))
+        table = table.filter(
+            pc.is_in(table["campaign"], pa.array([line.campaign for line in charge.lines], pa.string()))
+        )
     if more is not None:
         return table, Cursor(job.cursor.start, more)
     return table, Cursor(job.cursor.day_end) if job.cursor.day_end < job.period[1] else None

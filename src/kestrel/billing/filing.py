@@ -14,10 +14,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import days, overdue
+from kestrel.billing import balances, budgets, days, overdue
 from kestrel.billing.books import View, final_key
 from kestrel.billing.indexes import Listed, indexed, read_billed
-from kestrel.billing.money import RATES_KEY
+from kestrel.billing.money import RATES_KEY, RESIDENT_KEYS
 from kestrel.billing.periods import Traffic
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import read_tariff
@@ -89,7 +89,10 @@ def plan_filing(timeline: Timeline, partition: int) -> Filing | None:
     if not timeline.books:
         return None
     size = sum(
-        len(value) for books in timeline.books.values() for key, value in books.entries.items() if key != RATES_KEY
+        len(value)
+        for books in timeline.books.values()
+        for key, value in books.entries.items()
+        if key not in RESIDENT_KEYS
     )
     volumes, filed = timeline.select("books"), days.filed_until(timeline)
     final = timeline.fileable_until
@@ -102,19 +105,29 @@ def plan_filing(timeline: Timeline, partition: int) -> Filing | None:
 
 
 def file_books(store: FileStore, job: Filing) -> Filed:
-    """Runs in a worker. The entry that opens an advertiser's books stays in the timeline."""
+    """Runs in a worker. The entries that say who has rates and budgets stay in the timeline."""
     timeline, kept = job.timeline, job.until
     unfiled = {
-        advertiser: {key: value for key, value in books.unfiled.items() if key != RATES_KEY}
+        advertiser: {key: value for key, value in books.unfiled.items() if key not in RESIDENT_KEYS}
         for advertiser, books in job.books.items()
     }
     new = [entry for each in unfiled.items() for entry in indexed(*each)]
-    billed = read_billed(store, job.volumes, new, timeline.settled - days.REACH)
+    billed = read_billed(store, job.volumes, new, timeline.settled - budgets.REACH)
     traffic = Traffic(store, job.blocks, timeline.schedule)
+    history = balances.History.of(timeline, job.blocks)
+    is_recent = timeline.level >= 7 and budgets.is_kept_for_all(job.until, timeline.time)
     for advertiser, books in sorted(job.books.items()):
         if RATES_KEY in books.unfiled:
             own = billed.get(advertiser, [])
             new += _expired_counts(store, job, books, own, traffic)
+            expiring = history.start, job.until
+            if (
+                (is_recent or budgets.has_budgets(books))
+                and expiring[0] < job.until
+                and traffic.exists(advertiser, expiring)
+            ):
+                plan = budgets.read_plan(store, books, read_tariff(store, books))
+                new += balances.keep_expiring(store, history, books, plan, [each.period for each in own], job.until)
             kept = min([kept, *(max(each.start, each.carried_until) for each in own if each.end > job.until)])
 
     merged = _to_merge(job.volumes, len(new))

@@ -16,10 +16,11 @@ from weakref import WeakValueDictionary
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.billing import documents, drafting, evidence, verifying
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
+from kestrel.billing.credits import NewCredit
 from kestrel.billing.drafting import Booking
 from kestrel.billing.indexes import read_owner
 from kestrel.billing.late import NeedsArchives
@@ -135,6 +136,24 @@ class ReadEvidence(Struct, frozen=True):
     cursor: evidence.Cursor | None
 
 
+@levels.since(7)
+@topic(0x4C1E7A93)
+class PostCredit(Struct, frozen=True):
+    partition: int
+    advertiser: str
+    credit: NewCredit
+    by: Author | None
+    shows_author: bool
+
+
+@levels.since(7)
+@topic(0x91B3D25E)
+class ListCredits(Struct, frozen=True):
+    partition: int
+    advertiser: str
+    shows_author: bool
+
+
 def install(node: Host) -> None:
     clerk = Clerk(node, outbox := Outbox(node))
     spend.install(node, outbox)
@@ -142,6 +161,8 @@ def install(node: Host) -> None:
     node.network.handle(GetHistory, clerk.get_history, stoppable=True)
     node.network.handle(GetVersion, clerk.get_version, stoppable=True)
     node.network.handle(SetRates, clerk.set_rates)
+    node.network.handle(PostCredit, clerk.post_credit)
+    node.network.handle(ListCredits, clerk.list_credits, stoppable=True)
     node.network.handle(Issue, clerk.issue)
     node.network.handle(ListInvoices, clerk.list_invoices, stoppable=True)
     node.network.handle(Show, clerk.show, stoppable=True)
@@ -177,7 +198,7 @@ class Clerk:
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             now, floor = _now(partition), timeline.counts_floor
             pricing = drafting.Pricing(request.partition, books, request.by, now, is_sure, floor)
-            pricing = replace(pricing, if_done=request.if_done, types=all_types(timeline.change))
+            pricing = replace(pricing, if_done=request.if_done, types=all_types(timeline.change), level=timeline.level)
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = lane_of(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)
@@ -186,6 +207,26 @@ class Clerk:
             return booking if await self._book(partition, booking) else None
 
         return self._outbox.offer(request.advertiser, (await self._write(request.advertiser, attempt)).answer or [])
+
+    async def post_credit(self, request: PostCredit) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+        levels.require(partition.timeline.level, "a credit", 7)
+
+        async def attempt() -> Booking | None:
+            books, floor = View.of(partition.timeline, request.advertiser), partition.timeline.counts_floor
+            pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), True, floor)
+            job = drafting.book_credit, pricing, request.credit, request.shows_author
+            booking = await read_files(self._node, partition, lane_of(partition, books.advertiser), books.volumes, *job)
+            return booking if await self._book(partition, booking) else None
+
+        booking = await self._write(request.advertiser, attempt)
+        await partition.witness.cover(books_of(partition.timeline, request.advertiser).version)
+        return self._outbox.offer(request.advertiser, booking.answer or [])
+
+    async def list_credits(self, request: ListCredits) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+        await partition.witness.cover()
+        return await self._answer(partition, request.advertiser, documents.credit_list, request.shows_author)
 
     async def issue(self, request: Issue) -> Document:
         """Counts that change meanwhile go on the next invoice."""

@@ -1,10 +1,11 @@
 """Drafts and checks invoices. Pure: the counts come from the caller."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import datetime
 from decimal import Decimal
 from itertools import takewhile
+from typing import Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from kestrel.billing.books import (
     Billable,
     Charge,
     Count,
+    Credit,
     Heading,
     Invoice,
     Line,
@@ -23,7 +25,7 @@ from kestrel.billing.books import (
     invoice_id,
 )
 from kestrel.billing.stored import encode
-from kestrel.billing.tariff import Revision, Tariff
+from kestrel.billing.tariff import Revision, Tariff, next_minute
 from kestrel.billing.usage import NOTHING, Parts
 from kestrel.errors import Conflict, Invalid
 from kestrel.http.tokens import Author
@@ -46,6 +48,12 @@ class Subject(Struct, frozen=True):
     month: str | None
     by: Author | None = None
     carried_until: int = 0
+
+
+class Caps(Protocol):
+    changes: int
+
+    def add_to(self, charge: Charge, account: charges.Account = ()) -> Charge: ...
 
 
 class Difference(Struct, frozen=True):
@@ -125,11 +133,14 @@ def draft(
     issued: Mapping[str, Invoice],
     counts: Mapping[Period, Count],
     since: charges.Since | None = None,
+    caps: Caps | None = None,
+    credits: Sequence[Credit] = (),
 ) -> dict[str, Invoice]:
     """The invoices to issue, in order. The period's own is last, and the others only adjust: in other currencies, or
     because the adjustments are too many for one invoice.
 
-    `counts` holds the exact counts at `timeline` of the order's period and of every issued one.
+    `counts` holds the exact counts at `timeline` of the order's period and of every issued one. `credits` are those
+    that no invoice lists yet.
     """
     start, end = subject.period
     currency, due = tariff.at(start).rates.currency, defaultdict(list)
@@ -140,10 +151,14 @@ def draft(
         name = ids[period]
         if issued[name].currency != currency and period in done:
             continue
-        if (adjustment := charges.adjust(counts[period], tariff, account, name, since)).lines:
+        adjustment = charges.adjust(counts[period], tariff, account, name, since)
+        if (adjustment := caps.add_to(adjustment, account) if caps else adjustment).lines or adjustment.overdelivery:
             due[issued[name].currency].append(adjustment)
     *batches, own = _batches(due.pop(currency, []))
     batches += [batch for _, adjustments in sorted(due.items()) for batch in _batches(adjustments)]
+    unlisted = defaultdict[str, tuple[Credit, ...]](tuple)
+    for code in {credit.currency for credit in credits}:
+        unlisted[code] = tuple(credit for credit in credits if credit.currency == code)
     drafts: dict[str, Invoice] = {}
 
     def compose(
@@ -154,25 +169,33 @@ def draft(
         *others: tuple[str, str, str],
     ) -> Invoice:
         rates, digits = replace(last.rates, tz=tariff.tz), last.digits
-        total = charges.amount_of((line for each in (charge, *adjustments) for line in each.lines), digits)
+        credited = unlisted.pop(rates.currency, ())
+        total = charges.total_of((charge, *adjustments), credited, digits)
         heading = len(issued) + len(drafts) + 1, *charge.period, month, timeline.time, rates.currency, f"{total:f}"
         charged = timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others
         periods = [each.period for each in (charge, *adjustments)]
         incomplete = tuple(joined(part for period in periods for part in timeline.incomplete_in(*period)))
-        return Invoice(*heading, *charged, last.table, subject.by, incomplete=incomplete)
+        invoice = Invoice(*heading, *charged, last.table, subject.by, incomplete=incomplete)
+        return replace(invoice, credits=credited, budget_changes=caps.changes if caps else 0)
+
+    def add(adjustments: tuple[Charge, ...], last: Revision) -> None:
+        invoice = compose(Charge(start, start, (), ()), adjustments, None, last)
+        drafts[invoice_id(subject.partition, subject.advertiser, invoice, timeline.level)] = invoice
 
     for batch in batches:
         newest = batch[-1]
         if not (last := tariff.at(newest.end - 1)).has_prices:  # Earlier rates since then may have another currency.
             last = tariff.as_of(issued[newest.corrects].revision).at(newest.end - 1)
-        invoice = compose(Charge(start, start, (), ()), batch, None, last)
-        drafts[invoice_id(subject.partition, subject.advertiser, invoice, timeline.level)] = invoice
+        add(batch, last)
+    for old in sorted(unlisted.keys() - {currency, tariff.at(next_minute(tariff, timeline.time)).rates.currency}):
+        add((), next(each for each in reversed(tariff.revisions) if each.rates.currency == old))
     others = [(name, each.currency, each.total) for name, each in (_awaiting_a_period(issued) | drafts).items()]
     count = counts[subject.period]
     charge = Charge(
         start, end, count.epochs, charges.price(count.parts, tariff, tariff.at(end - 1).digits), count.invalid
     )
-    if len(encode(charge)) > INVOICE_BYTES:
+    charge = caps.add_to(charge) if caps else charge
+    if len(encode(replace(charge, opening=None))) > INVOICE_BYTES:
         raise Invalid(f"the invoice's lines would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
     invoice = compose(charge, own, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
     invoice = replace(invoice, carried_until=subject.carried_until, recountable=start >= timeline.floor)
@@ -218,8 +241,7 @@ def check_nothing_missing(drafts: Iterable[Invoice], issued: Iterable[Invoice], 
 
 
 def total_is_right(invoice: Invoice) -> bool:
-    lines = (line for charge in charges.charges_of(invoice) for line in charge.lines)
-    return Decimal(invoice.total) == charges.amount_of(lines)
+    return Decimal(invoice.total) == charges.total_of(charges.charges_of(invoice), invoice.credits)
 
 
 def differences(

@@ -18,12 +18,15 @@ from kestrel.serving.calendar import zone_named
 
 RATES_KEY = "rates"
 """Of the entry that opens an advertiser's books. It stays in the timeline, so the key tells who has rates."""
+BUDGETS_KEY = "budgets"
+"""Of an entry that comes with its first budget. It stays too, so that nobody else pays for budgets."""
+RESIDENT_KEYS = RATES_KEY, BUDGETS_KEY
 PRICES = ("cpm", "cpc")
 EXACT_DIGITS = 21
 """No amount has more places: a price has 12, and a sum 9."""
 
 _PRICE = re.compile(r"\d{1,15}(\.\d{1,12})?", re.ASCII)
-_EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
+EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
 """Far more digits than a price times a 64-bit count can have, so nothing is rounded before the amount is."""
 
 
@@ -45,15 +48,30 @@ class Price(NamedTuple):
 
     def amount(self, usage: Usage, digits: int) -> Decimal:
         """Rounded half to even to `digits` after the point. Negative counts give a credit."""
-        exact = _EXACT.fma(self.cpm.scaleb(-3, _EXACT), usage.impressions, _EXACT.multiply(self.cpc, usage.clicks))
+        return rounded(self.cost(usage), digits)
+
+    def cost(self, usage: Usage) -> Decimal:
+        exact = EXACT.fma(self.cpm.scaleb(-3, EXACT), usage.impressions, EXACT.multiply(self.cpc, usage.clicks))
         for name, each, of_sum in self.types:
             used = usage.of_type(name)
-            exact = _EXACT.fma(each, used.count, _EXACT.fma(of_sum, Decimal(used.sum or 0), exact))
-        return rounded(exact, digits)
+            exact = EXACT.fma(each, used.count, EXACT.fma(of_sum, Decimal(used.sum or 0), exact))
+        return exact
 
 
 def rounded(amount: Decimal, digits: int) -> Decimal:
-    return _EXACT.plus(amount.quantize(Decimal(1).scaleb(-digits), context=_EXACT))  # `plus` turns -0 into 0
+    return EXACT.plus(amount.quantize(Decimal(1).scaleb(-digits), context=EXACT))  # `plus` turns -0 into 0
+
+
+class Budgets(Struct, frozen=True, forbid_unknown_fields=True):
+    """Decimal text. Null ends a budget, and one that is left out stays."""
+
+    day: str | UnsetType | None = UNSET
+    total: str | UnsetType | None = UNSET
+
+
+BUDGETS = Budgets.__struct_fields__
+NamedBudgets = Annotated[Budgets | UnsetType | None, levels.Since(7)]
+"""Only requests and answers have them. They are stored apart from the prices."""
 
 
 class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -61,6 +79,12 @@ class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     cpc: str | None = None
     prices: Annotated[dict[str, TypePrice], levels.Since(5)] = {}
     """An entry replaces the default one for its type."""
+    budgets: NamedBudgets = UNSET
+
+    def named_budgets(self) -> Iterator[tuple[str, str | None]]:
+        if self.budgets is not UNSET:
+            own = self.budgets or Budgets(None, None)
+            yield from ((kind, text) for kind in BUDGETS if (text := getattr(own, kind)) is not UNSET)
 
     def named(self) -> Iterator[tuple[str, str]]:
         """The prices that it gives, under names such as `cpm` and `conversion.each`. An empty entry is free."""
@@ -88,9 +112,10 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
     cpc: str = "0"
     campaigns: dict[str, CampaignRates] = {}
     prices: Annotated[dict[str, TypePrice] | UnsetType, levels.Since(5)] = UNSET
+    budgets: NamedBudgets = UNSET
 
     def check(self) -> None:
-        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices or {}), self.campaigns)
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices or {}, self.budgets), self.campaigns)
         zone_named(self.tz)
 
     def price(self, campaign: str) -> Price:
@@ -123,6 +148,9 @@ def _check_prices(prices: CampaignRates, whose: str) -> None:
             raise Invalid(f"the prices{whose} name {kind[:64]!r}, which is no type of event")
     for name, text in prices.named():
         check_price(text, f"the {name}{whose}")
+    for kind, limit in prices.named_budgets():
+        if limit is not None:
+            check_price(limit, f"the {'daily' if kind == 'day' else 'total'} budget{whose}", "an amount")
 
 
 def check_types(rates: Rates, known: Collection[str]) -> None:
@@ -131,19 +159,25 @@ def check_types(rates: Rates, known: Collection[str]) -> None:
         raise Invalid(f"the prices name the type {min(unknown)!r}, and this cluster has only {', '.join(known)}")
 
 
-def check_price(text: str, what: str) -> None:
+def check_price(text: str, what: str, kind: str = "a price") -> None:
     if not _PRICE.fullmatch(text):
         raise Invalid(
-            f'{what} is {text[:64]!r}; write a price like "2.50": '
+            f'{what} is {text[:64]!r}; write {kind} like "2.50": '
             "not negative, with at most 15 digits before the point and 12 after it"
         )
+
+
+def in_minor_units(text: str, what: str, currency: str, digits: int) -> Decimal:
+    if rounded(amount := Decimal(text), digits) != amount:
+        raise Invalid(f"{what} is {text!r}, but amounts in {currency} have {digits} digits after the point")
+    return amount
 
 
 def add_up(amounts: Iterable[Decimal], digits: int = 0) -> Decimal:
     """The sum has at least `digits` after the point."""
     total = Decimal(0).scaleb(-digits)
     for amount in amounts:
-        total = _EXACT.add(total, amount)
+        total = EXACT.add(total, amount)
     return total
 
 

@@ -159,8 +159,7 @@ def read_tariff(store: FileStore, books: View) -> Tariff:
 
 def tariff_in(entries: Mapping[str, bytes], read: Callable[[str], bytes]) -> Tariff:
     """`entries` holds the advertiser's rates, and also its invoices if those are undated."""
-    revisions = [decode(value, Revision) for key, value in entries.items() if key.startswith(f"{RATES_KEY}-")]
-    opening = entries[RATES_KEY]
+    revisions, opening = _revisions_in(entries), entries[RATES_KEY]
     if opening.startswith(UNDATED):
         invoices = sorted(invoices_in(entries, Invoice).values(), key=lambda invoice: invoice.number)
         return Tariff([*_date(decode(opening, Rates), invoices), *revisions], read, None)
@@ -246,6 +245,17 @@ def revise(
             f", and that can't change; date the rates in {revised.at(minute).rates.currency} from after it"
         )
     return entries
+
+
+def with_entries(tariff: Tariff | None, entries: Mapping[str, bytes]) -> Tariff:
+    """After what `revise` gave. It can't read the campaigns' new prices."""
+    if tariff is None:
+        return tariff_in(entries, entries.__getitem__)
+    return tariff.with_revisions([*tariff.revisions, *_revisions_in(entries)])
+
+
+def _revisions_in(entries: Mapping[str, bytes]) -> list[Revision]:
+    return [decode(value, Revision) for key, value in entries.items() if key.startswith(f"{RATES_KEY}-")]
 
 
 def _digits(revisions: Iterable[Revision], currency: str) -> int:

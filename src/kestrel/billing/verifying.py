@@ -6,8 +6,9 @@ import numpy as np
 from msgspec import Struct
 
 from kestrel.audit.sampling import checked_recount
-from kestrel.billing import charges, documents, ledger
+from kestrel.billing import charges, documents, ledger, overdelivery
 from kestrel.billing.books import Billable, Epochs, Invoice, Period, Positioned, View, ids_by_period
+from kestrel.billing.budgets import read_plan
 from kestrel.billing.evidence import read_pinned
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import read_tariff
@@ -55,8 +56,9 @@ def read_position(store: FileStore, books: View, name: str) -> int:
 
 def read_bases(store: FileStore, books: View, name: str) -> list[Basis]:
     invoice, tariff = decode(books.need(store, name), Invoice), read_tariff(store, books)
+    plan = read_plan(store, books, tariff)
     return [
-        Basis(charge.period, charge is invoice.charge, charge.epochs, invoice.position, tariff.starts(*charge.period))
+        Basis(charge.period, charge is invoice.charge, charge.epochs, invoice.position, plan.stretches(*charge.period))
         for charge in charges.charges_of(invoice)
     ]
 
@@ -129,16 +131,18 @@ def write_verdict(store: FileStore, books: View, name: str, recounts: Mapping[Pe
     """`recounts` lacks the periods whose raw records have expired."""
     issued, tariff = books.invoices(store, Invoice), read_tariff(store, books)
     invoice, differences, expired = issued[name], list[documents.Json](), []
-    ids = ids_by_period(issued)
+    ids, plan = ids_by_period(issued), read_plan(store, books, tariff).as_of(invoice.revision, invoice.budget_changes)
     for charge in charges.charges_of(invoice):
         own = ids[charge.period]
         if charge.period not in recounts:
             expired.append(own)
             continue
-        for each in ledger.differences(
-            invoice, charge, tariff, issued.values(), decode(recounts[charge.period], Parts)
-        ):
+        recount = decode(recounts[charge.period], Parts)
+        for each in ledger.differences(invoice, charge, tariff, issued.values(), recount):
             lines = {"billed": documents.line(each.billed), "recounted": documents.line(each.recounted)}
             differences.append({"invoice": own, "campaign": each.billed.campaign, **lines})
+        for owner, billed, due in overdelivery.differences(invoice, charge, plan, issued.values(), recount):
+            amounts = {"billed": {"overdelivery": f"{billed:f}"}, "recounted": {"overdelivery": f"{due:f}"}}
+            differences.append({"invoice": own, "campaign": owner or None, **amounts})
     ok = ledger.total_is_right(invoice) and not differences
     return documents.as_json({"id": name, "ok": ok, "differences": differences, "expired": expired})

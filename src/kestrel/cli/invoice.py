@@ -1,4 +1,4 @@
-"""Set rates, and issue, list, show, verify and give evidence for invoices.
+"""Set rates and budgets, post credits, and issue, list, show, verify and give evidence for invoices.
 
 An invoice never changes. What a replay, a late event or a backdated price does to its period appears on the next one,
 as an adjustment.
@@ -6,6 +6,8 @@ as an adjustment.
 examples:
   kestrel invoice rates acme --currency USD --tz America/New_York --cpm 2.50 --cpc 0.40 --dir data
   kestrel invoice rates acme --cpc 0.45 --from 2027-02-01 --dir data
+  kestrel invoice rates acme --campaign spring --daily-budget 100 --dir data
+  kestrel invoice credit acme 35 --id ticket-812 --notice 'Wrong creative' --dir data
   kestrel invoice rates --file prices.csv --dir data
   kestrel invoice issue acme --month 2026-12 --dry-run --dir data
   kestrel invoice issue --all --month 2026-12 --dir data
@@ -53,6 +55,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     issue.add_argument(
         "--concurrency", type=options.positive, default=batches.CONCURRENCY, metavar="N", help="default: %(default)s"
     )
+
+    credit = actions.add_parser("credit", help="take an amount off the next invoice, or list an advertiser's credits")
+    credit.set_defaults(action=_credit)
+    credit.add_argument("advertiser")
+    credit.add_argument("amount", nargs="?", help="in the present currency; a negative one is a charge")
+    credit.add_argument("--id", help="your name for it, such as a ticket's; the same id is credited only once")
+    credit.add_argument("--notice", default="", metavar="TEXT", help="the reason, which the invoice shows")
 
     listing = actions.add_parser("list", help="an advertiser's invoices")
     listing.set_defaults(action=_list)
@@ -147,6 +156,30 @@ def _print_run(issued: list[Json], failed: list[Json], without_rates: list[str],
     batches.note_failures(failed, "Run this again: nobody is billed twice.")
 
 
+async def _credit(client: AsyncClient, args: argparse.Namespace) -> int:
+    path = f"/v1/advertisers/{segment(args.advertiser)}/credits"
+    if (args.amount is None) != (args.id is None) or (args.notice and args.id is None):
+        raise Invalid("a credit needs an amount and an --id, such as: 35 --id ticket-812")
+    if args.amount is None:
+        answer = await client.call("GET", path)
+    else:
+        answer = await client.call("POST", path, {"id": args.id, "amount": args.amount, "notice": args.notice})
+    if args.json:
+        print_json(answer)
+    elif args.amount is not None:
+        verb, amount = "charged" if answer["amount"].startswith("-") else "credited", answer["amount"].lstrip("-")
+        say(f"{args.advertiser} is {verb} {amount} {answer['currency']} as {answer['id']}, on one invoice.")
+    elif answer["credits"]:
+        rows = (
+            (*(each[key] for key in ("id", "amount", "currency")), each["invoice"] or "the next", each["notice"])
+            for each in answer["credits"]
+        )
+        print_table(("id", ">amount", "", "invoice", "notice"), rows)
+    else:
+        say(f"{args.advertiser} has no credits.")
+    return 0
+
+
 async def _list(client: AsyncClient, args: argparse.Namespace) -> int:
     answer = await client.call("GET", "/v1/invoices", query={"advertiser": args.advertiser})
     if args.json:
@@ -175,6 +208,13 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
     rows = [
         (*(each.get(key, "") for key in figures), _remarks(each)) for each in invoice["lines"] + invoice["adjustments"]
     ]
+    for each in invoice.get("overdelivery", ()):
+        why = "; ".join(filter(None, ["overdelivery: beyond the budget, so not billed", _why(each)]))
+        rows.append((each["campaign"] or "(all campaigns)", "", "", each["amount"], "", "", why))
+    for each in invoice.get("credits", ()):
+        amount = Decimal(each["amount"]).copy_negate()
+        why = ": ".join(filter(None, [f"{'charge' if amount > 0 else 'credit'} {each['id']}", each["notice"]]))
+        rows.append(("", "", "", f"{amount:f}", "", "", why))
     total = ("total", "", "", invoice["total"], "", "", "")
     print_table(("campaign", ">impressions", ">clicks", f">{invoice['currency']}", ">cpm", ">cpc", ""), [*rows, total])
     if "by" in invoice:
@@ -194,7 +234,7 @@ def _remarks(line: Json) -> str:
 def _why(line: Json) -> str:
     if line.get("unpriced"):
         return "before the first rates, so without a price"
-    causes = f" ({', '.join(line['causes'])})" if "causes" in line else ""
+    causes = f" ({', '.join(line['causes'])})" if line.get("causes") else ""
     return f"adjusts {line['invoice']}{causes}" if "invoice" in line else ""
 
 
@@ -215,7 +255,7 @@ async def _verify(client: AsyncClient, args: argparse.Namespace) -> int:
         print_table(
             ("invoice", "campaign", "figure", ">billed", ">recounted"),
             (
-                (each["invoice"], each["campaign"], name, billed, each["recounted"].get(name, ""))
+                (each["invoice"], each["campaign"] or "(all campaigns)", name, billed, each["recounted"].get(name, ""))
                 for each in answer["differences"]
                 for name, billed in each["billed"].items()
                 if name != "campaign" and billed != each["recounted"].get(name)

@@ -11,7 +11,7 @@ from kestrel.billing.edits import RatesEdits
 from kestrel.cli import options
 from kestrel.cli.batches import for_each, list_advertisers, note_failures
 from kestrel.cli.output import note, plural, print_json, print_table, say
-from kestrel.cli.ratesfile import EXAMPLE, Edit, Json, read_edits, refuse_lookalikes
+from kestrel.cli.ratesfile import BUDGET_COLUMNS, EXAMPLE, Edit, Json, limit_of, read_edits, refuse_lookalikes
 from kestrel.cli.ratesplan import make_plan
 from kestrel.cli.types import describe_prices
 from kestrel.client import AsyncClient
@@ -45,7 +45,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cpc", metavar="PRICE", help="for a click")
     add("--each", action="append", default=[], metavar="TYPE=PRICE", help="for each valid event of a type")
     add("--of-sum", action="append", default=[], metavar="TYPE=FACTOR", help="times a type's sum")
-    add("--campaign", help="the prices are for this campaign only")
+    add("--daily-budget", metavar="AMOUNT", help="bill at most this in a day; `none` ends it")
+    add("--total-budget", metavar="AMOUNT", help="bill at most this in all; `none` ends it")
+    add("--campaign", help="the prices and budgets are for this campaign only")
     add("--from", dest="start", metavar="TIME", help=f"{options.TIME_HELP} (default: the next minute)")
     add("--verbatim", action="store_true", help="take names exactly as written, also if they look like others")
     add("--history", action="store_true", help="with --json, print all rates and not only the current ones")
@@ -90,8 +92,11 @@ def _edits(args: argparse.Namespace) -> list[Edit]:
                 raise Invalid(f"{flag} {text!r} should look like {flag} conversion=0.5")
             if prices.setdefault("prices", {}).setdefault(name, {}).setdefault(key, price) != price:
                 raise Invalid(f"{flag} names {name} twice; keep one, or run two commands")
+    for column, kind in BUDGET_COLUMNS.items():
+        if (text := getattr(args, column)) is not None:
+            prices.setdefault("budgets", {})[kind] = limit_of(text)
     if args.campaign and not prices:
-        raise Invalid("--campaign needs --cpm or --cpc, or a type's --each or --of-sum")
+        raise Invalid("--campaign needs --cpm or --cpc, or a type's --each or --of-sum, or a budget")
     flags: Json = terms | ({"campaigns": {args.campaign: prices}} if args.campaign else prices)
     if args.file:
         edits = read_edits(args.file, args.advertiser, args.verbatim)
@@ -214,8 +219,15 @@ def _table(history: list[Json]) -> Iterator[tuple[Any, ...]]:
     for each in history:
         rates = each["rates"]
         period = each["from"] or "the beginning", each["to"] or "further notice"
-        yield *period, "(default)", rates["cpm"], rates["cpc"], "; ".join([rates["currency"], *describe_prices(rates)])
+        yield *period, "(default)", rates["cpm"], rates["cpc"], _remark(rates, rates)
         for name, own in sorted(rates["campaigns"].items()):
             shown = name if name == clean_name(name) else ascii(name)
-            remark = "; ".join([rates["currency"], *describe_prices(own)])
-            yield "", "", shown, own.get("cpm", rates["cpm"]), own.get("cpc", rates["cpc"]), remark
+            yield "", "", shown, own.get("cpm", rates["cpm"]), own.get("cpc", rates["cpc"]), _remark(rates, own)
+
+
+def _remark(rates: Json, own: Json) -> str:
+    budgets = own.get("budgets", {})
+    limits = (
+        f"{column.replace('_', ' ')} {budgets[kind]}" for column, kind in BUDGET_COLUMNS.items() if kind in budgets
+    )
+    return "; ".join([rates["currency"], *describe_prices(own), *limits])

@@ -28,12 +28,15 @@ from kestrel.serving.render import without_guard
 
 EXAMPLE = '{"currency": "USD", "cpm": "2.50", "campaigns": {"c1": {"cpc": "0.55"}}}'
 MANY_EXAMPLE = '{"acme": {"currency": "USD", "cpm": "2.50"}, "globex": {"currency": "EUR", "cpc": "0.40"}}'
-COLUMNS = ("advertiser", "campaign", "from", "currency", "tz", *PRICES)
+BUDGET_COLUMNS = {"daily_budget": "day", "total_budget": "total"}
+COLUMNS = ("advertiser", "campaign", "from", "currency", "tz", *PRICES, *BUDGET_COLUMNS)
 _REMARKS = ("note", "notes", "comment", "comments", "remark", "remarks")
 """Columns that are ignored. Any other might be a price or a date under a wrong name."""
 _TITLE_LINES = 20
 _NAMED = 5
-_LOOKS_OF = {"currency": r"[A-Za-z]{3}", "tz": r"UTC|[A-Z]\w+/\S+"} | dict.fromkeys(PRICES, r"\W?\d[\d.,]*")
+_LOOKS_OF = {"currency": r"[A-Za-z]{3}", "tz": r"UTC|[A-Z]\w+/\S+"} | dict.fromkeys(
+    (*PRICES, *BUDGET_COLUMNS), r"\W?\d[\d.,]*"
+)
 """What tells a row from a title."""
 _MANGLED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+|\d+[.,]0+")
 
@@ -88,7 +91,15 @@ def merge(rates: Json, changes: Json) -> Json:
 def _with_prices(rates: Json, changes: Json) -> Json:
     own = rates.get("prices", {})
     prices = own | {name: own.get(name, {}) | price for name, price in changes.get("prices", {}).items()}
-    return rates | changes | ({"prices": prices} if prices else {})
+    merged = rates | changes | ({"prices": prices} if prices else {})
+    if changes.get("budgets") and "budgets" in rates:
+        merged["budgets"] = (rates["budgets"] or dict.fromkeys(BUDGET_COLUMNS.values())) | changes["budgets"]
+    return merged
+
+
+def limit_of(written: Any) -> Any:
+    """Neither a table nor TOML has a null, so `none` ends a budget."""
+    return None if isinstance(written, str) and written.strip().lower() == "none" else written
 
 
 def read_edits(name: str, advertiser: str | None, verbatim: bool) -> list[Edit]:
@@ -157,6 +168,8 @@ def _as_text(members: Any) -> Any:
     texts = {key: text(value) for key, value in members.items()}
     if isinstance(prices := members.get("prices"), dict):
         texts["prices"] = {name: _as_text(price) for name, price in prices.items()}
+    if isinstance(budgets := members.get("budgets"), dict):
+        texts["budgets"] = {kind: limit_of(text(limit)) for kind, limit in budgets.items()}
     return texts
 
 
@@ -182,17 +195,23 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
         campaign = row.pop("campaign", None)
         if advertiser is None or only not in (None, advertiser):
             raise Invalid(f"{source} names no advertiser" if only is None else f"{source} is not for {only}")
-        if not (row.keys() & {*PRICES} if campaign else row):
-            raise Invalid(f"{source} has no price")
+        if not (row.keys() & {*PRICES, *BUDGET_COLUMNS} if campaign else row):
+            raise Invalid(f"{source} has no price or budget")
         edit = edits.setdefault((advertiser, start), Edit(advertiser, start or None, {}, False, source))
-        values, edit.blank = edit.values, dict.fromkeys(cells.keys() & {*PRICES} - row.keys(), source) | edit.blank
+        values = edit.values
+        edit.blank = dict.fromkeys(cells.keys() & {*PRICES} - row.keys(), source) | edit.blank
         for column, text in row.items():
-            is_own = campaign and column in PRICES
+            is_own, key, value = campaign and column in (*PRICES, *BUDGET_COLUMNS), column, text
             if column in PRICES:
                 check_price(text, f"{source}: the {column}")
             target = values.setdefault("campaigns", {}).setdefault(campaign, {}) if is_own else values
-            if target.setdefault(column, text) != text:
-                raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {target[column]!r} for the same")
+            if column in BUDGET_COLUMNS:
+                target, key, value = target.setdefault("budgets", {}), BUDGET_COLUMNS[column], limit_of(text)
+                if value is not None:
+                    check_price(text, f"{source}: the {column}", "`none` or an amount")
+            if target.setdefault(key, value) != value:
+                earlier = target[key] or "none"
+                raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {earlier!r} for the same")
     return list(edits.values())
 
 

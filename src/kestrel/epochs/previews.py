@@ -13,7 +13,7 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from kestrel.billing.books import View
-from kestrel.billing.estimates import Change, Unfinished, price_preview, price_unfinished
+from kestrel.billing.estimates import Change, Served, Unfinished, price_preview, price_unfinished
 from kestrel.billing.money import add_up, rounded
 from kestrel.billing.usage import NOTHING
 from kestrel.counting.caught import Caught, by_type
@@ -74,10 +74,11 @@ async def _get(node: Host, request: Request) -> Response:
 
 def _describe_changes(changes: list[Change]) -> dict[str, object]:
     changes.sort(key=lambda change: (-abs(Decimal(change.amount or 0)), -abs(change.impressions) - abs(change.clicks)))
-    amounts, digits = defaultdict(list), dict[str, int]()
+    amounts, billed, digits = defaultdict(list), defaultdict(list), dict[str, int]()
     for change in changes:
         if change.currency and change.amount:
             amounts[change.currency].append(Decimal(change.unrounded or change.amount))
+            billed[change.currency].append(Decimal(change.billed or change.unrounded or change.amount))
             digits[change.currency] = len(change.amount.partition(".")[2])
     usage = sum((change.usage for change in changes), NOTHING)
     total = {
@@ -86,8 +87,19 @@ def _describe_changes(changes: list[Change]) -> dict[str, object]:
         **({"types": usage.types} if usage.types else {}),
         "money": {currency: f"{rounded(add_up(each), digits[currency]):f}" for currency, each in amounts.items()},
     }
+    if any(change.billed for change in changes):
+        total["billed"] = {
+            currency: f"{rounded(add_up(each), digits[currency]):f}" for currency, each in billed.items()
+        }
     affected = len({change.advertiser for change in changes})
-    listed = [replace(change, unrounded=UNSET) for change in changes[:MOST_AFFECTED]]
+    listed = [
+        replace(
+            each,
+            unrounded=UNSET,
+            billed=each.billed and f"{rounded(Decimal(each.billed), digits[each.currency or '']):f}",
+        )
+        for each in changes[:MOST_AFFECTED]
+    ]
     return {"total": total, "advertisers_affected": affected, "advertisers": listed}
 
 
@@ -140,7 +152,9 @@ async def _price(
 
     async def attempt() -> list[Change]:
         unfinished, prices = Unfinished.of(partition.timeline, epoch, start), View.of_all(partition.timeline)
-        return await read_files(node, partition, "audit", unfinished.files, job, *staged, prices, unfinished)
+        served = Served.of(partition.timeline, epoch, prices)
+        files = [*unfinished.files, *(served.files if served else ())]
+        return await read_files(node, partition, "audit", files, job, *staged, prices, unfinished, served)
 
     async with node.workers.turn("audit", "previews"):
         return await with_new_snapshots(attempt)

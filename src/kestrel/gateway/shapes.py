@@ -6,6 +6,7 @@ import msgspec
 
 from kestrel import limits
 from kestrel.billing.books import Cause
+from kestrel.billing.credits import NewCredit
 from kestrel.billing.edits import RatesEdits
 from kestrel.billing.money import NewRates, Rates
 from kestrel.billing.usage import TypeUsage
@@ -80,7 +81,20 @@ _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than w
 _LISTED_TOKEN = record(
     _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
 )
-_DERIVED = [Rates, NewRates, RatesEdits, Status, SpreadOrder, NewEpoch, Activation, Tally, TypeUsage]
+_CAUSES = {"causes": array(choice(*get_args(Cause)))}
+_BILLED = {"billed": said(_MONEY, "After budgets.")}
+_BUDGETS = {"budgets": nullable(ref("Budgets"))}
+_STATE = choice("open", "spent", "unknown")
+_LEFT = record(
+    optional={"spent_at": said(TIME, "The minute in which it ran out, unless that has expired.")},
+    limit=_MONEY,
+    left=_MONEY,
+)
+_STANDING = {**_BILLED, "state": _STATE, "budgets": record(optional={"day": _LEFT, "total": _LEFT})}
+_CREDIT = {"id": TEXT, "amount": _MONEY, "notice": TEXT}
+_POSTED = _CREDIT | {"currency": TEXT, "posted_at": TIME}
+_COMPARED = {"anyOf": [_PRICED_LINE, record(overdelivery=_MONEY)]}
+_DERIVED = [Rates, NewRates, NewCredit, RatesEdits, Status, SpreadOrder, NewEpoch, Activation, Tally, TypeUsage]
 
 SCHEMAS: dict[str, Schema] = {
     **msgspec.json.schema_components(_DERIVED, ref_template="#/components/schemas/{name}")[1],
@@ -198,13 +212,15 @@ SCHEMAS: dict[str, Schema] = {
         switch_after=nullable(TIME),
     ),
     "Preview": record(
-        total=record(optional=_TYPES, impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)),
+        total=record(
+            optional=_TYPES | {"billed": mapping(_MONEY)}, impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)
+        ),
         rules=array(record(rule=TEXT, history=nullable(_EVENTS), current=_EVENTS, in_force=_EVENTS)),
         current=record({"from": TIME}, _TYPES, impressions=COUNT, clicks=COUNT),
         advertisers_affected=COUNT,
         advertisers=array(
             record(
-                optional=_TYPES,
+                optional=_TYPES | _BILLED,
                 advertiser=TEXT,
                 impressions=INTEGER,
                 clicks=INTEGER,
@@ -240,7 +256,7 @@ SCHEMAS: dict[str, Schema] = {
         },
     ),
     "RatesSet": record(
-        optional={**_PRICES, "from": TIME, "until": said(TIME, "Where a later change ends them.")},
+        optional={**_PRICES, **_BUDGETS, "from": TIME, "until": said(TIME, "Where a later change ends them.")},
         **dict.fromkeys(("currency", "tz", "cpm", "cpc"), TEXT),
         campaigns=mapping(ref("CampaignRates")),
     ),
@@ -261,11 +277,12 @@ SCHEMAS: dict[str, Schema] = {
         advertisers=array(
             record(
                 dict.fromkeys(("advertiser", "day", "tz", "currency"), TEXT),
+                _STANDING,
                 as_of=TIME,
                 stale=FLAG,
                 campaigns=mapping(
                     record(
-                        optional={"other_currencies": mapping(_MONEY), "missing": COUNT, **_TYPES},
+                        optional={"other_currencies": mapping(_MONEY), "missing": COUNT, **_TYPES, **_STANDING},
                         impressions=COUNT,
                         clicks=COUNT,
                         amount=_MONEY,
@@ -274,6 +291,11 @@ SCHEMAS: dict[str, Schema] = {
             )
         ),
     ),
+    "BudgetReport": record(
+        dict.fromkeys(("advertiser", "currency", "tz"), TEXT), budgets=array(record(_STANDING, campaign=nullable(TEXT)))
+    ),
+    "Credit": record(_POSTED, _BY),
+    "CreditList": record(advertiser=TEXT, credits=array(record(_POSTED, _BY, invoice=nullable(TEXT)))),
     "NewInvoice": {
         "anyOf": [
             record({"from": GIVEN_TIME, "to": GIVEN_TIME}, _ISSUING, advertiser=_GIVEN_NAME),
@@ -286,6 +308,10 @@ SCHEMAS: dict[str, Schema] = {
         {
             **_DRY_RUN,
             **_BY,
+            "overdelivery": array(
+                record(optional={"invoice": TEXT, **_RANGE, **_CAUSES}, campaign=nullable(TEXT), amount=_MONEY)
+            ),
+            "credits": said(array(record(_CREDIT)), "They are subtracted from the total."),
             "other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY)),
             "incomplete": said(array(record(_RANGE)), "Where an accepted loss may have left its counts too low."),
             "recountable": said(FLAG, "False if raw records of its period had expired when it was issued."),
@@ -296,7 +322,7 @@ SCHEMAS: dict[str, Schema] = {
         adjustments=array(
             record(
                 _LINE | _RANGE,
-                {**_TYPES, "causes": array(choice(*get_args(Cause))), "lines": array(_PRICED_LINE)},
+                {**_TYPES, **_CAUSES, "lines": array(_PRICED_LINE)},
                 invoice=TEXT,
             )
         ),
@@ -306,7 +332,7 @@ SCHEMAS: dict[str, Schema] = {
     "Verification": record(
         id=TEXT,
         ok=FLAG,
-        differences=array(record(invoice=TEXT, campaign=TEXT, billed=_PRICED_LINE, recounted=_PRICED_LINE)),
+        differences=array(record(invoice=TEXT, campaign=nullable(TEXT), billed=_COMPARED, recounted=_COMPARED)),
         expired=array(TEXT),
     ),
     "NewAudit": record({"from": GIVEN_TIME, "to": GIVEN_TIME}, {"advertiser": nullable(_GIVEN_NAME)}),

@@ -54,6 +54,7 @@ class Campaigns:
         self.by_owner: Numbers = self.owner
         self.names = pa.array([], pa.binary())
         """As JSON."""
+        self.texts: list[str] = []
         self._numbers: dict[bytes, int] = {}
         self._new: list[bytes] = []
         self.pairs: dict[tuple[Space, int], int] = {}
@@ -107,4 +108,5 @@ class Campaigns:
         self.owner = np.concatenate([self.owner, np.fromiter(map(self.advertiser, owners), np.int64)])
         self.by_owner = np.argsort(self.owner, kind="stable")
         self.names = pa.concat_arrays([self.names, pa.array(map(msgspec.json.encode, names), pa.binary())])
+        self.texts += names
         self._new = []

@@ -11,13 +11,14 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec import Struct
 
-from kestrel import metrics
+from kestrel import levels, metrics
 from kestrel.billing import relay
-from kestrel.billing.spend.messages import FRESHNESS, ListRated, Place, ReadSpend, Spend
+from kestrel.billing.spend import stream
+from kestrel.billing.spend.messages import FRESHNESS, ListRated, Place, ReadBudgets, ReadSpend, Spend
 from kestrel.errors import Expired, Invalid, KestrelError, NotFound
 from kestrel.http import tokens
-from kestrel.http.api import Api
-from kestrel.http.messages import JSON, Download, Request, Response
+from kestrel.http.api import Access, Api
+from kestrel.http.messages import JSON, Download, Reply, Request, Response
 from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.host import Host
@@ -45,6 +46,14 @@ class _Answer(NamedTuple):
 
 def install(node: Host, api: Api) -> None:
     api.route("GET", "/v1/spend", partial(_get, node))
+    api.route("GET", "/v1/advertisers/{advertiser}/budgets", partial(_get_budgets, node), Access.ADVERTISER)
+    stream.install(node, api)
+
+
+async def _get_budgets(node: Host, request: Request) -> Reply:
+    levels.require(node.view.level, "a budget", 7)
+    read = ReadBudgets(partition_of(request.advertiser, node.view.settings.partitions), request.advertiser)
+    return relay.reply(node, await source.ask_leader(node, read.partition, read, relay.Document))
 
 
 async def _get(node: Host, request: Request) -> Download:

@@ -7,24 +7,31 @@ import struct
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from typing import TYPE_CHECKING
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel.billing import balances, standing
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import View
-from kestrel.billing.money import RATES_KEY
-from kestrel.billing.relay import Outbox
+from kestrel.billing.documents import in_pieces
+from kestrel.billing.money import BUDGETS_KEY, RATES_KEY
+from kestrel.billing.relay import Document, Outbox
 from kestrel.billing.spend.messages import (
     CURSOR_MINUTES,
     KNOWN_MINUTES,
     ListRated,
     Live,
     Place,
+    ReadBudgets,
     ReadSpend,
+    ReadStates,
     Snapshot,
     Spend,
+    States,
 )
 from kestrel.billing.spend.sheet import Written, write_spend
 from kestrel.counting.cells import Cells
@@ -41,10 +48,13 @@ from kestrel.serving.render import Watermark
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.timeline.files import visible
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import until_next
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
+LOOK_EVERY_S = 0.4
+"""How often a leader looks at its budgets for the stream. All gateways share each look."""
 _ADVERTISERS_IN_TURN = 1000
 _NO_CELLS = Cells(b"", b"")
 
@@ -57,7 +67,28 @@ def install(node: Host, outbox: Outbox) -> None:
         return _rated(partition.timeline) if partition else []
 
     node.network.handle(ReadSpend, lambda request: trackers[request.partition].read(request))
+    node.network.handle(ReadStates, lambda request: trackers[request.partition].read_states(request))
+    node.network.handle(ReadBudgets, partial(_read_budgets, node, outbox), stoppable=True)
     node.network.handle(ListRated, list_rated)
+
+
+async def _read_budgets(node: Host, outbox: Outbox, request: ReadBudgets) -> Document:
+    partition, name = await with_rates(node, request.partition, request.advertiser), request.advertiser
+
+    async def attempt() -> Document:
+        timeline, books = partition.timeline, View.of(partition.timeline, name)
+        history = balances.History.of(timeline, None if BUDGETS_KEY in books.unfiled else [])
+        live = source.fold_of(partition).counter.tallies.rows(name, timeline.exact_until, END_OF_TIME)
+        doubts = balances.uncounted(timeline), [*timeline.incomplete]
+        job = standing.write_report, standing.Report(books, history, live, timeline.time // MINUTE_MS, *doubts)
+        return outbox.offer(name, await read_files(node, partition, "books", [*history.blocks, *books.volumes], *job))
+
+    async with node.workers.turn("books", name):
+        return await with_new_snapshots(attempt)
+
+
+def _has_budgets(timeline: Timeline) -> bool:
+    return any(BUDGETS_KEY in books.entries for books in timeline.books.values())
 
 
 def _rated(timeline: Timeline, changed_after: int = 0) -> list[str]:
@@ -107,21 +138,36 @@ class Tracker:
         document = self._outbox.offer(request.advertiser or "", written.advertisers)
         return Spend(sent.mark, sent.began - asked, place, document, written.unknown)
 
-    async def _write(self, request: ReadSpend, asked: float) -> tuple[Sent, Written]:
-        sent, self._sent = self._sent, None
+    async def read_states(self, request: ReadStates) -> States:
+        asked = time.monotonic()
+        source.check_open(self._node)
+        if request.seen:
+            await asyncio.sleep(until_next(LOOK_EVERY_S))
+        if not _has_budgets(self._node.leading(request.partition).timeline):
+            began, partition = time.monotonic(), await source.confirmed(self._node, request.partition)
+            if not _has_budgets(partition.timeline):
+                nothing = self._outbox.offer("", in_pieces(msgspec.msgpack.encode([])))
+                return States(source.watermark(partition), began - asked, (0, 0), nothing)
+        async with self._turn:
+            sent, written = await with_new_snapshots(lambda: self._write(request, asked))
+        return States(sent.mark, sent.began - asked, written.version, self._outbox.offer("", written.advertisers))
+
+    async def _write(self, request: ReadSpend | ReadStates, asked: float) -> tuple[Sent, Written]:
+        sent, self._sent, after = self._sent, None, request.after if isinstance(request, ReadSpend) else None
         if (
             sent
             and sent.began > asked
-            and not _is_foreign(request.after, sent)
+            and not _is_foreign(after, sent)
             and (written := await self._node.workers.run("spend", write_spend, request, sent.version))
         ):
             self._sent = sent
             return sent, written
         for before in sent, None:
             partition, sent, snapshot = await self._take_snapshot(request.partition, before)
-            if request.after and _is_foreign(request.after, before if snapshot.follows else None):
-                snapshot = with_shown(snapshot, partition.state, request.after)
+            if after and _is_foreign(after, before if snapshot.follows else None):
+                snapshot = with_shown(snapshot, partition.state, after)
             files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
+            files += snapshot.history.blocks if snapshot.history else ()
             if written := await read_files(self._node, partition, "spend", files, write_spend, request, snapshot):
                 sent.version, self._sent = written.version, sent
                 return sent, written
@@ -202,7 +248,7 @@ def snapshot_of(
     rated = _rated(timeline, 0) if absent else ()
     unpriced = frozenset(name for name in rated if absent.intersection(View.of(timeline, name).volumes))
     changed = [name for name in _rated(timeline, position) if name not in unpriced]
-    return Snapshot(
+    snapshot = Snapshot(
         follows=follows,
         minute=now,
         unreadable=[(0, timeline.counts_floor), *timeline.uncounted(), *timeline.incomplete],
@@ -213,4 +259,15 @@ def snapshot_of(
         live=[each for each in live if each.minute >= end],
         live_from=end,
         emptied=timeline.select("emptied", start, end) if start < end else [],
+        position=timeline.position,
+        start=start,
+    )
+    if not _has_budgets(timeline):
+        return snapshot
+    return replace(
+        snapshot,
+        history=balances.History.of(timeline),
+        uncounted=balances.uncounted(timeline),
+        incomplete=[*timeline.incomplete],
+        unread_budgets=[name for name in unpriced if BUDGETS_KEY in timeline.books[name].entries],
     )

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from kestrel import levels
+from kestrel.billing.balances import History
 from kestrel.billing.books import View
 from kestrel.billing.relay import Document
 from kestrel.counting.cells import Cells
@@ -48,6 +50,38 @@ class Spend(Struct, frozen=True):
     unknown: list[str]
 
 
+@levels.since(7)
+@topic(0x6F2A84D7)
+class ReadStates(Struct, frozen=True):
+    """It is answered at the leader's next look at its budgets."""
+
+    partition: int
+    seen: tuple[int, int] | None
+    """The `version` of the last answer."""
+
+
+class State(Struct, frozen=True, gc=False):
+    advertiser: str
+    campaign: str | None
+    state: str
+
+
+class States(Struct, frozen=True):
+    watermark: Watermark
+    waited_s: float
+    version: tuple[int, int]
+    """The sheet, and its update."""
+    states: Document
+    """In MessagePack: those that have changed if the sheet is the one that was seen, or else all that are not open."""
+
+
+@levels.since(7)
+@topic(0xC83D1B66)
+class ReadBudgets(Struct, frozen=True):
+    partition: int
+    advertiser: str
+
+
 @topic(0x24E07351)
 class ListRated(Struct, frozen=True):
     """Any replica answers it."""
@@ -87,3 +121,12 @@ class Snapshot(Struct, frozen=True):
     """Of those windows."""
     unpriced: frozenset[str] = frozenset()
     """The advertisers whose rates may lie in a file that is absent."""
+    position: int = 0
+    start: int = 0
+    """The first minute of `blocks`."""
+    history: History | None = None
+    """This and the rest are given only if any advertiser has budgets."""
+    uncounted: list[Range] = []
+    incomplete: list[Range] = []
+    unread_budgets: list[str] = []
+    """Those of `unpriced` that have budgets."""

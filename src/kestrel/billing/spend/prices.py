@@ -1,9 +1,8 @@
 """Today's prices of a partition's advertisers, as arrays. The arithmetic is that of `money.Price`, and as exact."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from datetime import datetime
 from decimal import Decimal
-from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -12,14 +11,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.archive.series import key_range, run_starts
-from kestrel.billing.books import Period
+from kestrel.billing.caps import day_of
 from kestrel.billing.money import TYPE_PRICES, TypePrice
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
 from kestrel.billing.spend.messages import FRESHNESS
 from kestrel.billing.spend.types import COUNT, Pairs, TypeLines, as_members, join
 from kestrel.billing.tariff import Tariff
-from kestrel.serving.calendar import edges, zone_named
-from kestrel.settings import DAY_MINUTES
+from kestrel.serving.calendar import zone_named
 
 _PRICE = pa.decimal256(27, 12)
 _FREE = pa.scalar(0, _PRICE)
@@ -59,31 +57,27 @@ class Account(NamedTuple):
 
 
 def open_account(advertiser: str, tariff: Tariff, minute: int, campaigns: Campaigns) -> Account:
-    """Minutes without rates cost nothing."""
-    (start, end), date = _day_of(minute, tariff.tz)
-    now, prefix, parts = tariff.at(minute), key_range(advertiser)[0], []
-    for first in tariff.starts(start, end):
-        rates = tariff.rates_at(first)
-        own, cpm, cpc, revision = rates.campaigns, rates.cpm, rates.cpc, tariff.at(first)
-        is_other = revision.has_prices and rates.currency != now.rates.currency
-        numbers = campaigns.numbers([prefix + name.encode() for name in own])
-        prices = [cpm, *(each.cpm or cpm for each in own.values())], [cpc, *(each.cpc or cpc for each in own.values())]
-        cpms, cpcs = (pa.array(texts, pa.string()) for texts in prices)
-        defaults = {name: (rates.prices or {}).get(name, TypePrice()) for name in rates.priced_types()}
-        types = {
-            name: [price, *(each.prices.get(name, price) for each in own.values())] for name, price in defaults.items()
-        }
-        parts.append(Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None, types))
+    (start, end), now = day_of(minute, tariff.tz), tariff.at(minute)
+    parts = [part_at(advertiser, tariff, first, minute, campaigns) for first in tariff.starts(start, end)]
+    date = datetime.fromtimestamp(start * 60, zone_named(tariff.tz)).date().isoformat()
     about = {"advertiser": advertiser, "day": date, "tz": tariff.tz, "currency": now.rates.currency}
     opening = b'%b,%b,"campaigns":{' % (msgspec.json.encode(about)[:-1], FRESHNESS)
     return Account(opening, now.digits, parts, end, min(end, tariff.next_change(minute) or end))
 
 
-@lru_cache(maxsize=1024)
-def _day_of(minute: int, tz: str) -> tuple[Period, str]:
-    bounds = edges(minute - 2 * DAY_MINUTES, minute + 2 * DAY_MINUTES, "day", zone := zone_named(tz))
-    start, end = max(edge for edge in bounds if edge <= minute), min(edge for edge in bounds if edge > minute)
-    return (start, end), datetime.fromtimestamp(start * 60, zone).date().isoformat()
+def part_at(advertiser: str, tariff: Tariff, first: int, now: int, campaigns: Campaigns) -> Part:
+    """Minutes without rates cost nothing."""
+    rates, prefix = tariff.rates_at(first), key_range(advertiser)[0]
+    own, cpm, cpc, revision = rates.campaigns, rates.cpm, rates.cpc, tariff.at(first)
+    is_other = revision.has_prices and rates.currency != tariff.at(now).rates.currency
+    numbers = campaigns.numbers([prefix + name.encode() for name in own])
+    prices = [cpm, *(each.cpm or cpm for each in own.values())], [cpc, *(each.cpc or cpc for each in own.values())]
+    cpms, cpcs = (pa.array(texts, pa.string()) for texts in prices)
+    defaults = {name: (rates.prices or {}).get(name, TypePrice()) for name in rates.priced_types()}
+    types = {
+        name: [price, *(each.prices.get(name, price) for each in own.values())] for name, price in defaults.items()
+    }
+    return Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None, types)
 
 
 class Lines(NamedTuple):
@@ -93,6 +87,13 @@ class Lines(NamedTuple):
     impressions: Numbers
     clicks: Numbers
     events: Numbers
+
+    @property
+    def campaign(self) -> Numbers:
+        return self.key & (1 << _SHIFT) - 1
+
+    def where(self, chosen: np.typing.NDArray[np.bool_]) -> "Lines":
+        return Lines(*(column[chosen] for column in self))
 
 
 def add_lines(*lines: Lines) -> Lines:
@@ -105,9 +106,9 @@ def _split_pairs(lines: Lines, campaigns: Campaigns) -> tuple[Lines, Pairs]:
     """The campaigns' own lines, and beside each of them the measures that other lines hold for it."""
     if not campaigns.pairs:
         return lines, {}
-    number, pairs = lines.key & (1 << _SHIFT) - 1, Pairs()
+    number, pairs = lines.campaign, Pairs()
     pair = campaigns.pair.take(number)
-    own = Lines(*(column[pair < 0] for column in lines))
+    own = lines.where(pair < 0)
     line = pc.index_in(lines.key - number + campaigns.campaign.take(number), pa.array(own.key)).to_numpy()
     for measures, each in campaigns.pairs.items():
         some, pairs[measures] = pair == each, np.zeros((2, len(own.key)), np.int64)
@@ -171,17 +172,11 @@ class PriceList:
         return Lines((part << _SHIFT | entries.campaign)[today], *counts)
 
     def totals(self, lines: Lines, numbered: Campaigns) -> Totals:
-        is_listed = _sums(numbered.campaign.take(lines.key & (1 << _SHIFT) - 1), lines.events, len(numbered)) > 0
+        is_listed = _sums(numbered.campaign.take(lines.campaign), lines.events, len(numbered)) > 0
         is_listed[self._priced] = True
         (lines, pairs), campaigns = _split_pairs(lines, numbered), len(numbered)
-        part, campaign = lines.key >> _SHIFT, lines.key & (1 << _SHIFT) - 1
-        own = pc.index_in(lines.key, self._own).fill_null(-1).to_numpy()
-        price = np.where(own < 0, self._defaults.take(part), own + part + 1)
-        amounts = pc.add(
-            pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(COUNT)),
-            pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(COUNT)),
-        )
-        amounts, types = self._add_types(lines, pairs, price, amounts, campaigns)
+        part, campaign = lines.key >> _SHIFT, lines.campaign
+        amounts, types = self._amounts(lines, pairs, campaigns)
         currency = self._currency.take(part)
         table = pa.table({"campaign": campaign, "currency": currency, "amount": amounts})
         sums = _amounts_by(table.filter(currency < 0), "campaign")
@@ -193,11 +188,27 @@ class PriceList:
         others = self._as_members(table.filter((currency >= 0) & has_events), campaigns)
         return Totals(impressions, clicks, amount, is_listed, others if types is None else join(types, others))
 
+    def costs(self, lines: Lines, numbered: Campaigns) -> Iterator[tuple[int, int, int, Decimal]]:
+        """For each line: its advertiser, its part's first minute, its campaign and its unrounded amount."""
+        lines, pairs = _split_pairs(lines, numbered)
+        amounts = self._amounts(lines, pairs, len(numbered))[0].cast(pa.string()).to_pylist()
+        owners, starts = np.divmod(self._starts.take(lines.key >> _SHIFT), 1 << _SHIFT)
+        return zip(owners.tolist(), starts.tolist(), lines.campaign.tolist(), map(Decimal, amounts), strict=True)
+
+    def _amounts(self, lines: Lines, pairs: Pairs, campaigns: int) -> tuple[pa.Array, pa.Array | None]:
+        part, own = lines.key >> _SHIFT, pc.index_in(lines.key, self._own).fill_null(-1).to_numpy()
+        price = np.where(own < 0, self._defaults.take(part), own + part + 1)
+        amounts = pc.add(
+            pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(COUNT)),
+            pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(COUNT)),
+        )
+        return self._add_types(lines, pairs, price, amounts, campaigns)
+
     def _add_types(
         self, lines: Lines, pairs: Pairs, price: Numbers, amounts: pa.Array, campaigns: int
     ) -> tuple[pa.Array, pa.Array | None]:
         """The lines' amounts with what their types cost, and each campaign's JSON members for its types."""
-        campaign, basic = lines.key & (1 << _SHIFT) - 1, {"impression": lines.impressions, "click": lines.clicks}
+        campaign, basic = lines.campaign, {"impression": lines.impressions, "click": lines.clicks}
         texts, missing = [], np.zeros(len(campaign), np.int64)
         # All the campaigns without lines share one last row, since a list of prices may name very many.
         active = np.flatnonzero(np.bincount(campaign, minlength=campaigns))

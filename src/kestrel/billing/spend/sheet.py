@@ -11,6 +11,7 @@ from itertools import groupby, zip_longest
 from operator import attrgetter
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -24,8 +25,10 @@ from kestrel.billing.books import View
 from kestrel.billing.documents import Pieces, in_pieces
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
 from kestrel.billing.spend.exact import read_block
-from kestrel.billing.spend.messages import ReadSpend, Snapshot
+from kestrel.billing.spend.messages import ReadSpend, ReadStates, Snapshot
+from kestrel.billing.spend.meter import Meter
 from kestrel.billing.spend.prices import Account, PriceList, add_lines, as_text, open_account
+from kestrel.billing.spend.types import join
 from kestrel.billing.tariff import read_tariff
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -34,6 +37,8 @@ from kestrel.timeline.absences import Range
 UNUSED_S = 180.0
 SPARE_CAMPAIGNS = 100_000
 """A sheet begins again once the campaigns that have ended exceed the others by this many."""
+_MOST_UNADDED = 4
+"""While only the stream reads a sheet, changes are dropped after so many updates, and totals begin again."""
 _NAMES = "advertiser", "campaign"
 
 
@@ -55,14 +60,21 @@ class Sheet:
         self._unknown: set[str] = set()
         self._unreadable: list[Range] = []
         self._reviewed = -1
+        self._edges: dict[str, set[int]] = {}
         self._cuts: dict[int, list[str]] = {}
         self._blocks: dict[tuple[str, Range], Entries] = {}
+        self._outdated: list[Entries] = []
         self._emptied: set[str] = set()
         self._live: dict[int, Entries] = {}
+        self._meter = Meter(self._campaigns)
+        self._unadded: list[Entries] | None = []
+        """The changes that the totals lack. None if they must be added up anew."""
+        self._is_repriced, self._added_up, self._due_unreadable = False, 0, self._unreadable
         self._prices = PriceList({})
         self._lines = self._prices.lines(Entries.joined([]), self._campaigns.owner)
         self._totals = self._prices.totals(self._lines, self._campaigns)
-        self._openings = pa.array([], pa.binary())
+        self._openings = self._closings = pa.array([], pa.binary())
+        """Each advertiser's JSON before its campaigns, and after them."""
         self._digits: Numbers = np.empty(0, np.int64)
         """Of each advertiser's minor unit. -1 for one that has no rates, or is unknown."""
         self._opened = self._changed = self._digits
@@ -73,14 +85,34 @@ class Sheet:
         self.updates, self.unpriced = self.updates + 1, snapshot.unpriced
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
-        changes = [*self._read_blocks(store, snapshot), *self._read_live(snapshot)]
+        if self._meter.review(store, snapshot) or repriced:
+            self._cut_blocks()
+        exact = [*self._read_blocks(store, snapshot)]
+        changes = Entries.joined([*exact, *self._read_live(snapshot)])
         self._read_vanished(store, snapshot)
         campaigns.extend()
-        if repriced:
+        blocks = self._blocks.values() if exact or self._meter.needs_blocks else None
+        self._meter.update(self.updates, changes, blocks, self._live.values())
+        is_anew = repriced or self._unadded is None or len(self._unadded) >= _MOST_UNADDED
+        self._unadded = None if is_anew else [*(self._unadded or ()), changes]
+        self._is_repriced, self._due_unreadable = self._is_repriced or repriced, snapshot.unreadable
+        if repriced:  # At each midnight, at least.
+            active = np.count_nonzero(np.bincount(self._all_entries().campaign))
+            named = sum(len(each.parts[-1].campaigns) for each in self._accounts.values()) + self._meter.campaigns
+            self.is_bloated = len(campaigns) > 3 * int(active) + 2 * named + SPARE_CAMPAIGNS
+
+    def _add_up(self) -> None:
+        campaigns, repriced = self._campaigns, self._is_repriced
+        if self._unadded is None:
             self._lines = add_lines(self._prices.lines(self._all_entries(), campaigns.owner))
         else:
-            self._lines = add_lines(self._lines, self._prices.lines(Entries.joined(changes), campaigns.owner))
+            self._lines = add_lines(self._lines, self._prices.lines(Entries.joined(self._unadded), campaigns.owner))
+        self._unadded, self._is_repriced, self._added_up = [], False, self.updates
         before, self._totals = self._totals, self._prices.totals(self._lines, campaigns)
+        own = pa.repeat("", len(campaigns.advertisers))
+        if members := self._meter.members(self._live.values()):
+            listed, own = self._totals.is_listed | np.asarray(pc.not_equal(members[0], "")), members[1]
+            self._totals = self._totals._replace(others=join(self._totals.others, members[0]), is_listed=listed)
 
         known, now = len(before.clicks), self._totals
         changed = now.is_listed.copy()
@@ -88,14 +120,20 @@ class Sheet:
         changed[:known] |= (before.impressions != now.impressions[:known]) | (before.clicks != now.clicks[:known])
         for old, new in (before.amount, now.amount), (before.others, now.others):
             changed[:known] |= pc.not_equal(old, new[:known]).to_numpy(zero_copy_only=False)
-        changed |= self._review_listing(snapshot.unreadable, repriced).take(campaigns.owner)
+        changed |= self._review_listing(self._due_unreadable, repriced).take(campaigns.owner)
+        closings, self._closings = self._closings, _join(b"}", own, b"}")
+        self._opened[: len(closings)][np.asarray(pc.not_equal(closings, self._closings[: len(closings)]))] = (
+            self.updates
+        )
         self._changed = np.where(changed, self.updates, _padded(self._changed, len(campaigns)))
         self._written.clear()
-        if repriced:  # At each midnight, at least.
-            active = np.count_nonzero(np.bincount(self._all_entries().campaign)) + np.count_nonzero(now.is_listed)
-            self.is_bloated = len(campaigns) > 2 * int(active) + SPARE_CAMPAIGNS
 
-    def write(self, request: ReadSpend) -> Written:
+    def write(self, request: ReadSpend | ReadStates) -> Written:
+        if isinstance(request, ReadStates):
+            states = self._meter.states(request.seen[1] if request.seen and request.seen[0] == self.id else None)
+            return Written((self.id, self.updates), in_pieces(msgspec.msgpack.encode([*states])), [])
+        if self._added_up != self.updates:
+            self._add_up()
         after = None
         if request.after:  # Nothing is known about what another sheet showed, so everything has changed.
             after = request.after.update if request.after.sheet == self.id else -1
@@ -118,23 +156,28 @@ class Sheet:
                     due[name] = books
         if not due:
             return False
-        new_cuts: set[int] = set()
         for name, books in sorted(due.items()):
             tariff, number = (
                 read_tariff(store, replace(books, volumes=snapshot.volumes)),
                 self._campaigns.advertiser(name),
             )
-            account, before = open_account(name, tariff, snapshot.minute, self._campaigns), self._accounts.get(number)
-            self._accounts[number] = account
-            new_cuts |= set(account.edges).difference(before.edges if before else ())
+            self._accounts[number] = open_account(name, tariff, snapshot.minute, self._campaigns)
+        self._prices = PriceList(self._accounts)
+        return True
+
+    def _cut_blocks(self) -> None:
+        """Forgets the blocks that an account now cuts in another place."""
+        edges = {name: set(self._accounts[self._campaigns.advertisers[name]].edges) for name in self._books}
+        for name, more in self._meter.edges():
+            edges[name].update(more)
+        new_cuts = {cut for name, own in edges.items() for cut in own.difference(self._edges.get(name, ()))}
         for block, (start, end) in list(self._blocks):
             if any(start < cut < end for cut in new_cuts):
-                del self._blocks[block, (start, end)]
-        self._prices, self._cuts = PriceList(self._accounts), defaultdict(list)
-        for name in self._books:
-            for cut in self._accounts[self._campaigns.advertisers[name]].edges:
+                self._outdated.append(self._blocks.pop((block, (start, end))))
+        self._edges, self._cuts = edges, defaultdict(list)
+        for name, own in edges.items():
+            for cut in own:
                 self._cuts[cut].append(name)
-        return True
 
     def _read_blocks(self, store: FileStore, snapshot: Snapshot) -> Iterator[Entries]:
         """Yields what is added, and the negative of what is taken away."""
@@ -143,7 +186,8 @@ class Sheet:
             if (entries := before.pop((block.name, minutes), None)) is None:
                 yield (entries := read_block(store.need([block])[0], block, minutes, self._cuts, self._campaigns))
             self._blocks[block.name, minutes] = entries
-        yield from map(Entries.negated, before.values())
+        yield from map(Entries.negated, [*before.values(), *self._outdated])
+        self._outdated = []
 
     def _read_live(self, snapshot: Snapshot) -> Iterator[Entries]:
         """The same. Each minute's entries are kept by themselves, as few of the older minutes' change."""
@@ -217,7 +261,9 @@ class Sheet:
         sizes = np.bincount(owners, minlength=len(wanted))
         if after is not None:
             wanted &= (sizes > 0) | (self._opened > after)
-        listed = _join(self._openings.filter(wanted), _with_commas(members, sizes[wanted]), b"}}")
+        listed = _join(
+            self._openings.filter(wanted), _with_commas(members, sizes[wanted]), self._closings.filter(wanted)
+        )
         return bytes(_with_commas(listed, np.array([len(listed)]))[0].as_py())
 
 
@@ -239,7 +285,7 @@ def _with_commas(texts: pa.Array, sizes: Numbers) -> pa.Array:
 _sheets: dict[int, Sheet] = {}
 
 
-def write_spend(store: FileStore, request: ReadSpend, basis: Snapshot | tuple[int, int]) -> Written | None:
+def write_spend(store: FileStore, request: ReadSpend | ReadStates, basis: Snapshot | tuple[int, int]) -> Written | None:
     """The job. It gives None if the sheet that `basis` follows, or names, is not here: then start from nothing."""
     now, follows = time.monotonic(), basis.follows if isinstance(basis, Snapshot) else basis
     for partition in [partition for partition, each in _sheets.items() if now - each.used > UNUSED_S]:

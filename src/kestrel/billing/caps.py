@@ -1,0 +1,205 @@
+"""The rule of budgets: what is billed of a cost, and how that is rounded. Pure.
+
+Invoices, adjustments, `verify`, previews and spend all call `Balances.bill`. See `journal/budgets.md`.
+"""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Mapping
+from decimal import ROUND_FLOOR, Decimal, localcontext
+from functools import lru_cache
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from kestrel.billing.money import EXACT, rounded
+from kestrel.serving.calendar import edges, zone_named
+from kestrel.settings import DAY_MINUTES
+
+OWN = ""
+"""An *owner* of budgets is a campaign, or the advertiser itself under this name, which no campaign has."""
+ZERO = Decimal(0)
+
+Amounts = dict[str, Decimal]
+"""By owner."""
+Left = tuple[int, Decimal]
+"""The minute from which a budget counts, and what is left of it."""
+
+
+class Limits(NamedTuple):
+    """One owner's budgets."""
+
+    day: Decimal | None = None
+    zone: str = ""
+    """Of `day`."""
+    total: Decimal | None = None
+    since: int = 0
+    """There has been a `total` from this minute on, without a break."""
+
+
+NO_LIMITS = Limits()
+
+
+class Terms(NamedTuple):
+    """What holds in a minute."""
+
+    currency_since: int
+    limits: Mapping[str, Limits]
+
+
+class Share(Struct, array_like=True, gc=False):
+    """What the rule made of one owner's costs over some time. The budgets are as its last cost left them."""
+
+    billed: Decimal = ZERO
+    overdelivery: Decimal = ZERO
+    last: int = 0
+    """Where the stretch of its last cost begins."""
+    day: Left | None = None
+    total: Left | None = None
+    first_day: Left | None = None
+
+    def add(self, later: "Share") -> None:
+        """`later` lies within one day."""
+        self.billed = EXACT.add(self.billed, later.billed)
+        self.overdelivery = EXACT.add(self.overdelivery, later.overdelivery)
+        self.last, self.day, self.total = later.last, later.day, later.total
+        if later.day and (self.first_day is None or self.first_day[0] == later.day[0]):
+            self.first_day = later.day
+
+
+Shares = dict[str, Share]
+"""By owner."""
+
+
+def add_shares(shares: Shares, later: Mapping[str, Share]) -> None:
+    for owner, share in later.items():
+        if owner not in shares:
+            shares[owner] = Share()
+        shares[owner].add(share)
+
+
+@lru_cache(maxsize=8192)
+def day_of(minute: int, zone: str) -> tuple[int, int]:
+    bounds = edges(minute - 2 * DAY_MINUTES, minute + 2 * DAY_MINUTES, "day", zone_named(zone))
+    return max(edge for edge in bounds if edge <= minute), min(edge for edge in bounds if edge > minute)
+
+
+class Balances(Struct, array_like=True):
+    """What each owner has billed so far."""
+
+    days: dict[str, tuple[int, Amounts]]
+    """For each zone that a daily budget has or will have: where the day began, and what was billed in it."""
+    totals: dict[str, tuple[int, Decimal]] = {}
+    """By owner: since when, and how much."""
+
+    def copy(self) -> "Balances":
+        return Balances({zone: (start, dict(billed)) for zone, (start, billed) in self.days.items()}, dict(self.totals))
+
+    def turn_to(self, minute: int, terms: Terms) -> None:
+        """Begins the days of that minute. A new currency begins them again."""
+        for zone, (began, _) in self.days.items():
+            if (start := max(day_of(minute, zone)[0], terms.currency_since)) != began:
+                self.days[zone] = start, {}
+
+    def left(self, owner: str, limits: Limits) -> tuple[Left | None, Left | None]:
+        """Of the daily and the total budget, in the minute that it was last turned to."""
+        day = total = None
+        if limits.day is not None:
+            start, billed = self.days[limits.zone]
+            day = start, max(ZERO, EXACT.subtract(limits.day, billed.get(owner, ZERO)))
+        if limits.total is not None:
+            since, used = self.totals.get(owner) or (-1, ZERO)
+            total = limits.since, max(ZERO, EXACT.subtract(limits.total, used if since == limits.since else ZERO))
+        return day, total
+
+    def bill(self, start: int, terms: Terms, costs: Mapping[str, Decimal]) -> Shares:
+        """Bills the campaigns' costs in the next *stretch*: minutes from `start` with the same terms and days.
+
+        While no limit changes, capping each minute in turn bills what capping their sum does. So a stretch may be a
+        minute or a whole day.
+        """
+        self.turn_to(start, terms)
+        limits = terms.limits
+        with localcontext(EXACT):
+            shares = {name: self._cap(name, start, limits, cost) for name, cost in costs.items() if cost}
+            if shares:
+                shares[OWN] = self._cap(OWN, start, limits, sum([each.billed for each in shares.values()], ZERO))
+        return shares
+
+    def _cap(self, owner: str, start: int, limits: Mapping[str, Limits], cost: Decimal) -> Share:
+        own, billed = limits.get(owner, NO_LIMITS), cost
+        day, total = self.left(owner, own)
+        if day and day[1] < billed:
+            billed = day[1]
+        if total and total[1] < billed:
+            billed = total[1]
+        for _, amounts in self.days.values():
+            amounts[owner] = amounts.get(owner, ZERO) + billed
+        if total:
+            since, used = self.totals.get(owner) or (-1, ZERO)
+            self.totals[owner] = own.since, used + billed if since == own.since else billed
+            total = total[0], total[1] - billed
+        return Share(billed, cost - billed, start, day and (day[0], day[1] - billed), total)
+
+
+Drifts = dict[str, tuple[Decimal, Decimal]]
+"""By owner, what rounding has added to bills: to those of a day, and to those under a total budget."""
+
+
+def round_period(
+    lines: Amounts, costs: Amounts, shares: Mapping[str, Share], before: Drifts, digits: int
+) -> tuple[Amounts, Drifts]:
+    """A period's overdelivery as it is invoiced, which is negative, and what rounding adds to its bills.
+
+    `lines` has each campaign's rounded lines, and `costs` the same unrounded. `before` is from the earlier periods.
+    """
+    overdelivery, added = Amounts(), Drifts()
+
+    def settle(owner: str, invoiced: Decimal, cost: Decimal) -> tuple[Decimal, Decimal]:
+        if (share := shares.get(owner)) is None:
+            return invoiced, cost
+        exact, (in_day, in_total), passed_on = cost - share.overdelivery, before.get(owner, (ZERO, ZERO)), ZERO
+        if share.day and share.first_day and share.first_day[0] != share.day[0]:
+            in_day = passed_on = max(ZERO, in_day - share.first_day[1])
+        budgets = [(left[1], drift) for left, drift in ((share.day, in_day), (share.total, in_total)) if left]
+        most = [(exact + left - drift).quantize(Decimal(1).scaleb(-digits), ROUND_FLOOR) for left, drift in budgets]
+        if share.overdelivery and all(left for left, _ in budgets):  # A spent budget is billed to its last minor unit.
+            most.append(rounded(exact, digits))
+        if (billed := max(ZERO, min([invoiced, *most]))) != invoiced:
+            overdelivery[owner] = rounded(billed - invoiced, digits)
+        added[owner] = billed - exact + passed_on, billed - exact
+        return billed, exact
+
+    with localcontext(EXACT):
+        settled = [settle(campaign, amount, costs[campaign]) for campaign, amount in lines.items()]
+        settle(OWN, sum((billed for billed, _ in settled), ZERO), sum((exact for _, exact in settled), ZERO))
+    return overdelivery, added
+
+
+class Roundings:
+    """What rounding has added to an advertiser's periods, which are noted in the order of their time."""
+
+    def __init__(self) -> None:
+        self._minutes: dict[str, list[int]] = defaultdict(list)
+        self._sums: dict[str, list[tuple[Decimal, Decimal]]] = defaultdict(lambda: [(ZERO, ZERO)])
+
+    def before(self, shares: Mapping[str, Share]) -> Drifts:
+        """What counts against the budgets of the next period."""
+        drifts = {
+            owner: (self._since(owner, share.first_day, 0), self._since(owner, share.total, 1))
+            for owner, share in shares.items()
+            if owner in self._minutes
+        }
+        return {owner: each for owner, each in drifts.items() if any(each)}
+
+    def note(self, shares: Mapping[str, Share], added: Drifts) -> None:
+        for owner, (in_day, in_total) in added.items():
+            sums = self._sums[owner]
+            sums.append((EXACT.add(sums[-1][0], in_day), EXACT.add(sums[-1][1], in_total)))
+            self._minutes[owner].append(shares[owner].last)
+
+    def _since(self, owner: str, budget: Left | None, kind: int) -> Decimal:
+        if budget is None:
+            return ZERO
+        sums = self._sums[owner]
+        return EXACT.subtract(sums[-1][kind], sums[bisect_left(self._minutes[owner], budget[0])][kind])

@@ -1,0 +1,243 @@
+"""What is left of one partition's budgets. It is part of a sheet, and works from the sheet's entries.
+
+Putting every advertiser through the rule at each update would take a core. So arrays add up the most that new events
+can have cost, and an advertiser goes through the rule only when that reaches what was left.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from kestrel.archive.block import read_pages
+from kestrel.archive.series import key_range, split_key
+from kestrel.billing import balances, standing
+from kestrel.billing.balances import Costs, History
+from kestrel.billing.books import View
+from kestrel.billing.budgets import Plan, has_budgets, read_plan
+from kestrel.billing.caps import OWN, ZERO, Balances, day_of
+from kestrel.billing.spend.campaigns import Campaigns, Entries
+from kestrel.billing.spend.messages import Snapshot, State
+from kestrel.billing.spend.prices import Account, Lines, PriceList, add_lines, part_at
+from kestrel.billing.tariff import read_tariff
+from kestrel.counting.schedule import number_ranges
+from kestrel.storage.store import FileStore
+
+_SLACK = 1 - 1e-6
+"""Far more than floats can be off by."""
+
+Mask = NDArray[np.bool_]
+
+
+class _Watched(NamedTuple):
+    books: View
+    plan: Plan
+    opening: Balances
+    """At the account's first minute. That is in yesterday, so that few late events fall before it."""
+    account: Account
+    today: int
+    numbers: dict[str, int]
+    """Of the campaigns that have a budget now."""
+
+    @property
+    def start(self) -> int:
+        return self.account.parts[0].start
+
+
+class Meter:
+    def __init__(self, campaigns: Campaigns) -> None:
+        self._campaigns, self._watched = campaigns, dict[int, _Watched]()
+        self._last: Snapshot | None = None
+        self._prices = PriceList({})
+        self._exact: Lines | None = None
+        """Of the blocks."""
+        self._reopened: set[int] = set()
+        self._dearest = np.zeros((2, 0))
+        """By advertiser, the highest price of an impression and of a click. Infinite if it prices types."""
+        self._room, self._own_room = np.zeros(0), np.zeros(0)
+        """By campaign and by advertiser: at least so much is left. Infinite without a budget, or once it is spent."""
+        self._undescribed: Mask = np.zeros(0, np.bool_)
+        self._members, self._own_members = dict[int, str](), dict[int, str]()
+        self._states: dict[tuple[str, str], tuple[str, int]] = {}
+        """By advertiser and owner, each with the update that changed it, in that order."""
+        self._closed: dict[str, set[str]] = defaultdict(set)
+        """By advertiser, the owners that are not open."""
+        self._update = 0
+
+    @property
+    def campaigns(self) -> int:
+        return sum(len(each.numbers) for each in self._watched.values())
+
+    def edges(self) -> Iterator[tuple[str, list[int]]]:
+        return ((each.books.advertiser, each.account.edges) for each in self._watched.values())
+
+    def review(self, store: FileStore, snapshot: Snapshot) -> bool:
+        """Opens the accounts whose terms, day or earlier counts have changed. Returns whether there were any."""
+        last, self._last = self._last, replace(snapshot, live=[], books=[])
+        if (history := snapshot.history) is None:
+            return False
+        due = {books.advertiser: books for books in snapshot.books if has_budgets(books)}
+        recounted = set(self._recounted(store, last, snapshot))
+        if recounted or last is None or (last.minute, last.start) != (snapshot.minute, snapshot.start):
+            for each in self._watched.values():
+                has_ended = each.account.valid_until <= snapshot.minute or each.start < snapshot.start
+                if has_ended or each.books.advertiser in recounted:
+                    due.setdefault(each.books.advertiser, each.books)
+        for name, books in sorted(due.items()):
+            number = self._campaigns.advertiser(name)
+            before = None if name in recounted else self._watched.get(number)
+            self._watched[number] = self._open(store, snapshot, history, books, before)
+            self._reopened.add(number)
+        if due:
+            self._prices, self._exact = PriceList({n: each.account for n, each in self._watched.items()}), None
+        return bool(due)
+
+    def _recounted(self, store: FileStore, last: Snapshot | None, snapshot: Snapshot) -> Iterator[str]:
+        """The advertisers whose counts may have changed in another way than by more events in their account."""
+        if not (last and last.history and snapshot.history and self._watched):
+            return
+        old, new = last.history, snapshot.history
+        epochs = [list(number_ranges(each.schedule, min(new.start, old.end), old.end)) for each in (old, new)]
+        if epochs[0] != epochs[1] or (last.uncounted, last.incomplete) != (snapshot.uncounted, snapshot.incomplete):
+            yield from (each.books.advertiser for each in self._watched.values())
+        elif added := set(new.blocks).difference(old.blocks):
+            starts = {each.books.advertiser: each.start for each in self._watched.values()}
+            latest = max(starts.values())
+            for block in (block for block in added if block.start < latest):
+                for marks in read_pages(store.need([block])[0], block, "marks"):
+                    rows = np.flatnonzero((marks.values[0] > last.position) & (marks.minute < latest))
+                    for key, minute in zip(marks.key[rows].tolist(), marks.minute[rows].tolist(), strict=True):
+                        if minute < starts.get(name := split_key(marks.keys[key])[0], 0):
+                            yield name
+
+    def _open(
+        self, store: FileStore, snapshot: Snapshot, history: History, books: View, before: _Watched | None
+    ) -> _Watched:
+        filed, now = replace(books, volumes=snapshot.volumes), snapshot.minute
+        plan = read_plan(store, filed, tariff := read_tariff(store, filed))
+        today, end = day_of(now, tariff.tz)
+        start = max(snapshot.start, min(day_of(today - 1, tariff.tz)[0], history.end))
+        known = (before.start, before.opening) if before and before.plan.version == plan.version else None
+        opening = balances.balances_at(store, history, filed, plan, start, known)
+        starts = plan.stretches(start, end, [tariff.tz])
+        parts = [part_at(books.advertiser, tariff, first, now, self._campaigns) for first in starts]
+        account = Account(b"", tariff.at(now).digits, parts, end, min([end, *(each for each in starts if each > now)]))
+        names, prefix = [name for name in plan.at(now).limits if name != OWN], key_range(books.advertiser)[0]
+        numbers = self._campaigns.numbers([prefix + name.encode() for name in names]).tolist()
+        return _Watched(books, plan, opening, account, today, dict(zip(names, numbers, strict=True)))
+
+    def update(self, update: int, changes: Entries, blocks: Iterable[Entries] | None, live: Iterable[Entries]) -> None:
+        """`blocks` are all that the sheet has, if they have changed or it `needs_blocks`."""
+        self._update, campaigns = update, self._campaigns
+        for name in self._last.unread_budgets if self._last else ():
+            self._set_state(name, OWN, "unknown")
+        if not self._watched:
+            return
+        if blocks is not None:
+            self._exact = add_lines(self._prices.lines(Entries.joined(blocks), campaigns.owner))
+        due = self._extend()
+        owner, sizes = campaigns.owner, (len(campaigns), len(campaigns.advertisers))
+        added = np.array([np.bincount(changes.campaign, each, sizes[0]) for each in changes[2:4]])
+        changed = np.flatnonzero(added.any(axis=0))
+        added, owners = added[:, changed], owner.take(changed)
+        most = (np.nan_to_num(self._dearest[:, owners], posinf=0) * added).sum(axis=0)
+        self._room[changed] -= most
+        self._own_room -= np.bincount(owners, most, sizes[1])
+        is_unbounded = (added < 0).any(axis=0) | np.isinf(self._dearest[0].take(owners))
+        due[owners[is_unbounded | (self._room.take(changed) <= 0)]] = True
+        self._undescribed[owners] = True
+        self._undescribed |= due
+        self._evaluate(due | (self._own_room <= 0), live, describes=False)
+
+    @property
+    def needs_blocks(self) -> bool:
+        return bool(self._watched) and self._exact is None
+
+    def _extend(self) -> Mask:
+        """Makes room for new campaigns and advertisers. Returns which advertisers were opened."""
+        campaigns, advertisers = len(self._campaigns), len(self._campaigns.advertisers)
+        self._room = np.pad(self._room, (0, campaigns - len(self._room)), constant_values=np.inf)
+        more = advertisers - len(self._own_room)
+        self._own_room = np.pad(self._own_room, (0, more), constant_values=np.inf)
+        self._dearest, self._undescribed = (
+            np.pad(self._dearest, ((0, 0), (0, more))),
+            np.pad(self._undescribed, (0, more)),
+        )
+        opened = np.zeros(advertisers, np.bool_)
+        for number in self._reopened:
+            parts, opened[number] = self._watched[number].account.parts, True
+            prices = [each.cpm for each in parts], [each.cpc for each in parts]
+            cpm, cpc = (max(map(float, pa.concat_arrays(each).to_pylist())) for each in prices)
+            self._dearest[:, number] = np.inf if any(part.types for part in parts) else (cpm / 1000, cpc)
+        if self._reopened:
+            ended = np.flatnonzero(opened.take(self._campaigns.owner))
+            self._room[ended], self._reopened = np.inf, set()
+            for campaign in ended.tolist():
+                self._members.pop(campaign, None)
+        return opened
+
+    def _evaluate(self, due: Mask, live: Iterable[Entries], describes: bool) -> None:
+        numbers = [number for number in np.flatnonzero(due).tolist() if number in self._watched]
+        if not numbers or self._exact is None:
+            return
+        campaigns, costs = self._campaigns, defaultdict[int, Costs](lambda: defaultdict(dict))
+        is_due = due.take(campaigns.owner)
+        entries = Entries.joined(each.where(is_due.take(each.campaign)) for each in live)
+        exact = self._exact.where(is_due.take(self._exact.campaign))
+        lines = add_lines(exact, self._prices.lines(entries, campaigns.owner))
+        for number, start, campaign, cost in self._prices.costs(lines, campaigns):
+            costs[number][start][campaigns.texts[campaign]] = cost
+        for number in numbers:
+            self._apply_rule(number, costs[number], describes)
+
+    def _apply_rule(self, number: int, costs: Costs, describes: bool) -> None:
+        assert self._last is not None
+        (books, plan, opening, account, today, numbers), now = self._watched[number], self._last.minute
+        used = opening.copy()
+        balances.bill(used, plan, {start: each for start, each in costs.items() if start < today})
+        shares = balances.bill(used, plan, {start: each for start, each in costs.items() if today <= start <= now})
+        used.turn_to(now, terms := plan.at(now))
+        doubt = standing.doubt(self._last.uncounted, self._last.incomplete, today, now)
+        for owner in self._closed[books.advertiser] - terms.limits.keys():
+            self._set_state(books.advertiser, owner, "open")
+        self._own_room[number] = np.inf
+        if OWN not in terms.limits:
+            self._own_members.pop(number, None)
+        for owner, limits in terms.limits.items():
+            state, least = standing.state_of(lefts := used.left(owner, limits), doubt)
+            self._set_state(books.advertiser, owner, state)
+            room, members = (self._own_room, self._own_members) if owner == OWN else (self._room, self._members)
+            room[at := numbers.get(owner, number)] = float(least) * _SLACK if least else np.inf
+            if describes:
+                billed = shares[owner].billed if owner in shares else ZERO
+                described = standing.describe(limits, lefts, state, billed, account.digits)
+                members[at] = "," + msgspec.json.encode(described)[1:-1].decode()
+
+    def _set_state(self, advertiser: str, owner: str, state: str) -> None:
+        if state != self._states.get(key := (advertiser, owner), ("open",))[0]:
+            self._states.pop(key, None)
+            self._states[key] = state, self._update
+            (self._closed[advertiser].discard if state == "open" else self._closed[advertiser].add)(owner)
+
+    def states(self, after: int | None) -> Iterator[State]:
+        """Those that have changed since an update, or else all that are not open."""
+        for (advertiser, owner), (state, update) in reversed(self._states.items()):
+            if after is not None and update <= after:
+                return
+            if after is not None or state != "open":
+                yield State(advertiser, owner or None, state)
+
+    def members(self, live: Iterable[Entries]) -> tuple[pa.Array, pa.Array] | None:
+        """The JSON members of each campaign's budgets and of each advertiser's own, after a comma."""
+        if not self._watched:
+            return None
+        self._evaluate(self._undescribed, live, describes=True)
+        self._undescribed[:] = False
+        both = (self._members, len(self._campaigns)), (self._own_members, len(self._campaigns.advertisers))
+        campaigns, own = (pa.array([texts.get(at, "") for at in range(size)], pa.string()) for texts, size in both)
+        return campaigns, own

@@ -1,0 +1,328 @@
+"""Budgets beside a naive minute-by-minute model, through late events, replays, backdating, expiry and any order."""
+
+import json
+from collections import Counter, defaultdict
+from datetime import date, datetime
+from fractions import Fraction
+from pathlib import Path
+from zoneinfo import ZoneInfo
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from kestrel.billing import filing, standing, verifying
+from kestrel.billing.balances import History
+from kestrel.billing.books import SHARED, Invoice, View, invoice_id
+from kestrel.billing.drafting import Pricing, book_edits
+from kestrel.billing.estimates import Served, Unfinished, price_preview
+from kestrel.billing.money import Rates
+from kestrel.billing.spend import sheet
+from kestrel.billing.spend.leader import copy_live, snapshot_of
+from kestrel.billing.spend.messages import FRESHNESS, ReadSpend, ReadStates, State
+from kestrel.billing.tariff import read_tariff
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.serving.windows import visible_blocks
+from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.slowpath.replay import count_range
+from kestrel.timeline import records
+from tests.billing.accountant import Accountant
+from tests.billing.test_ledger import Truth, age
+from tests.billing.test_uninvoiced import ZONES, bill_whole_days, gaps
+from tests.serving.world import ADVERTISERS, HISTORY, START, World
+
+OWNERS = "", "c1", "c2"
+CENT = Fraction(1, 100)
+
+
+class Client(Accountant):
+    """Sets budgets, and remembers them as the manual describes them."""
+
+    def __init__(self, world: World, name: str, zone: str, cpc: str = "0.405") -> None:
+        super().__init__(world, name, Rates("USD", zone, cpm="333.3", cpc=cpc))
+        self.zone, self.opened = zone, max(world.timeline.floor, START - HISTORY)
+        self.limits: dict[tuple[str, str], dict[int, tuple[Fraction | None, str]]] = defaultdict(dict)
+
+    def edit(self, *edits: dict, **order: object) -> None:
+        timeline = self.world.timeline
+        pricing = Pricing(0, View.of(timeline, self.advertiser), None, timeline.time, True, timeline.floor)
+        if record := book_edits(self.world.store, pricing, msgspec.json.encode({"edits": edits} | order)).record:
+            assert self.world.propose(record)
+
+    def budget(self, owner: str, kind: str, limit: str | None, start: int) -> None:
+        named = {"budgets": {kind: limit}}
+        self.edit({"from": start * MINUTE_MS} | ({"campaigns": {owner: named}} if owner else named))
+        if limit or any(self.limits.values()):
+            self.limits[owner, kind][start] = limit and Fraction(limit), self.zone
+
+    def change_something(self, may_move: bool) -> None:
+        draw, now = self.world.random, self.world.now // MINUTE_MS
+        start = draw.choice((now + 1, draw.randint(max(self.world.timeline.floor, START - HISTORY), now + 3)))
+        if (chance := draw.random()) < 0.15:
+            self.edit({"from": start * MINUTE_MS, "cpc": f"0.{draw.randint(1, 999):03}"})
+        elif chance < 0.25 and may_move:
+            self.zone = draw.choice(ZONES)
+            self.edit(tz=self.zone)
+        else:
+            owner, kind = draw.choice(OWNERS), draw.choice(("day", "total"))
+            limit = f"{draw.randrange(600 * (1 + (not owner))) / 100:.2f}"
+            self.budget(owner, kind, draw.choice((None, "0", *[limit] * 8)), start)
+
+    def verdict(self, invoice: Invoice) -> dict:
+        """Through the jobs of `verify`."""
+        store, timeline = self.world.store, self.world.timeline
+        name, books = invoice_id(0, self.advertiser, invoice, timeline.level), View.of(timeline, self.advertiser)
+        files, shared, recounts = timeline.select("archive"), View.of(timeline, SHARED), {}
+        for basis in (each for each in verifying.read_bases(store, books, name) if each.period[0] >= timeline.floor):
+            recounts[basis.period] = verifying.NOTHING_COUNTED
+            for start, end, epoch in basis.epochs:
+                job = verifying.Recount(
+                    timeline.settings, files, self.advertiser, (start, end), epoch, {}, shared, basis
+                )
+                recounts[basis.period] = verifying.add_recount(store, job, recounts[basis.period])
+        return json.loads(b"".join(verifying.write_verdict(store, books, name, recounts)))
+
+
+class Model:
+    """Every minute in turn, in fractions. What is left is added up anew each time."""
+
+    def __init__(self, client: Client, truth: Truth, end: int) -> None:
+        self.client, self.billed, self.cost = client, defaultdict(Counter), defaultdict(Counter)
+        tariff = read_tariff(client.world.store, View.of(client.world.timeline, client.advertiser))
+        for minute in range(client.opened, end):
+            for (campaign, kind), count in truth.count(client.advertiser, minute, minute + 1).items():
+                price = tariff.price(minute, campaign)
+                self.cost[campaign][minute] += count * Fraction(price.cpc if kind == "clicks" else price.cpm / 1000)
+            campaigns = [name for name in self.cost if name]
+            for owner in [*campaigns, ""]:
+                if not owner:
+                    self.cost[""][minute] = sum(self.billed[name][minute] for name in campaigns)
+                self.billed[owner][minute] = min([self.cost[owner][minute], *self.left(owner, minute).values()])
+
+    def limit(self, owner: str, kind: str, minute: int) -> tuple[Fraction | None, str]:
+        changes = self.client.limits[owner, kind]
+        return changes.get(max((start for start in changes if start <= minute), default=-1), (None, ""))
+
+    def counted(self, owner: str, kind: str, minute: int) -> list[int]:
+        """The minutes up to this one that use its budget."""
+        minutes, zone = [minute], self.limit(owner, kind, minute)[1]
+        while minutes[-1] > self.client.opened and (
+            day_of(minutes[-1] - 1, zone) == day_of(minute, zone)
+            if kind == "day"
+            else self.limit(owner, kind, minutes[-1] - 1)[0] is not None
+        ):
+            minutes.append(minutes[-1] - 1)
+        return minutes
+
+    def left(self, owner: str, minute: int) -> dict[str, Fraction]:
+        limits = {kind: self.limit(owner, kind, minute)[0] for kind in ("day", "total")}
+        return {
+            kind: max(Fraction(), limit - sum(self.billed[owner][each] for each in self.counted(owner, kind, minute)))
+            for kind, limit in limits.items()
+            if limit is not None
+        }
+
+    def between(self, owner: str, start: int, end: int) -> Fraction:
+        return sum((self.billed[owner][minute] for minute in range(start, end)), Fraction())
+
+
+def day_of(minute: int, zone: str) -> date:
+    return datetime.fromtimestamp(minute * 60, ZoneInfo(zone)).date()
+
+
+def check_invoices(client: Client, truth: Truth) -> int:
+    """Returns how many entries of overdelivery the last invoice has."""
+    issued, paid, lines = client.issued, defaultdict(Counter), Counter()
+    model = Model(client, truth, max(each.end for each in issued))
+    for charge in (charge for invoice in issued for charge in (invoice.charge, *invoice.adjustments)):
+        for owner, amount in [
+            *((x.campaign, x.amount) for x in charge.lines),
+            *((x.owner, x.amount) for x in charge.overdelivery),
+        ]:
+            for each in {owner, ""}:
+                paid[each][charge.period] += Fraction(amount)
+        lines.update(each for line in charge.restated or charge.lines for each in (line.campaign, ""))
+    assert sum(Fraction(each.total) for each in issued) == sum(paid[""].values())
+    for owner, periods in paid.items():
+        assert abs(sum(periods.values()) - sum(model.between(owner, *each) for each in periods)) <= lines[owner] * CENT
+        for (start, end), amount in periods.items():
+            assert amount >= 0 and abs(amount - model.between(owner, start, end)) <= min(lines[owner], 8) * CENT
+            for kind, left in model.left(owner, end - 1).items():
+                # Not even rounding takes the bills over a budget that has held unchanged.
+                minutes, (limit, _) = model.counted(owner, kind, end - 1), model.limit(owner, kind, end - 1)
+                if len({model.limit(owner, kind, minute) for minute in minutes}) == 1:
+                    assert sum(a for (s, e), a in periods.items() if minutes[-1] <= s and e <= end) <= limit, left
+    verdict = client.verdict(issued[-1])
+    assert verdict["ok"], verdict
+    return sum(len(charge.overdelivery) for charge in (issued[-1].charge, *issued[-1].adjustments))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("retention", [100_000, 25, 8])
+def test_invoices_add_up_to_the_rule_and_never_to_more_than_a_budget(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, retention: int, seed: int
+) -> None:
+    monkeypatch.setattr(filing, "UNFILED_BYTES", 600)
+    monkeypatch.setattr(filing, "MOST_MINUTES", 12)
+    monkeypatch.setattr("kestrel.billing.balances._STRETCHES_IN_READ", 4)
+    world = World(tmp_path, seed, retention)
+    truth, draw, capped, pending = Truth(world), world.random, 0, None
+    clients = [Client(world, name, draw.choice(ZONES)) for name in ADVERTISERS]
+    for _ in range(12):
+        for _ in range(20):
+            draw.choice((world.act, world.act, world.send))()
+        world.settle()
+        world.expire()
+        for client, chance in zip(clients, (1, 0.3, 0), strict=True):
+            for _ in range(draw.randrange(4)):
+                client.change_something(may_move=retention == 100_000)
+            if draw.random() < chance and (uninvoiced := gaps(client, client.opened)):
+                first, last = draw.choice(uninvoiced)
+                start = draw.randrange(first, last)
+                bill_whole_days(client, start, draw.randint(start + 1, min(last, start + 25)))
+                capped += check_invoices(client, truth)
+        if pending:  # Computed a round ago, so invoices and expiry came in between.
+            world.propose(pending)
+        pending = clients[0].prepare_filing()
+    if retention < 100_000:
+        age(clients[0], world.timeline.exact_until - seed)
+    for client in clients:
+        for gap in reversed(gaps(client, max(client.opened, world.timeline.floor if retention > 99 else 0))):
+            bill_whole_days(client, *gap)
+        capped += check_invoices(client, truth)
+    assert capped > 3
+
+
+class Pacer:
+    """Plays the leader, and an ad server on the stream."""
+
+    def __init__(self, world: World) -> None:
+        self.world, self.closed, self._version, self._position = world, {}, None, 0
+
+    def lose_the_sheet(self) -> None:
+        self.closed, self._version, self._position = {}, None, 0
+
+    def look(self) -> None:
+        timeline, fold = self.world.timeline, self.world.fold
+        changed = self.world.state.feed.folded(self._position, timeline, fold, END_OF_TIME, None)
+        live = list(copy_live(fold, changed if self._version else None))
+        snapshot = snapshot_of(timeline, timeline.time // MINUTE_MS, live, self._version, self._position)
+        snapshot = replace(snapshot, live_from=END_OF_TIME) if changed is None else snapshot
+        written = sheet.write_spend(self.world.store, ReadStates(0, self._version), snapshot)
+        self._version, self._position = written.version, timeline.position
+        for each in msgspec.msgpack.decode(b"".join(written.advertisers), type=list[State]):
+            self.closed[each.advertiser, each.campaign or ""] = each.state
+        self.closed = {key: state for key, state in self.closed.items() if state != "open"}
+
+    def spend(self) -> dict:
+        written = sheet.write_spend(self.world.store, ReadSpend(0, None, None), self._version)
+        listed = json.loads(b"[%b]" % b"".join(written.advertisers).replace(FRESHNESS, b'"stale":false'))
+        owners = ((each["advertiser"], *own) for each in listed for own in [("", each), *each["campaigns"].items()])
+        return {(name, owner): own for name, owner, own in owners if "state" in own}
+
+    def report(self, name: str) -> dict:
+        timeline = self.world.timeline
+        live = self.world.fold.counter.tallies.rows(name, timeline.exact_until, END_OF_TIME)
+        job = standing.Report(View.of(timeline, name), History.of(timeline), live, timeline.time // MINUTE_MS, [], [])
+        return {
+            each["campaign"] or "": each
+            for each in json.loads(b"".join(standing.write_report(self.world.store, job)))["budgets"]
+        }
+
+
+@pytest.mark.parametrize(("seed", "retention"), [(0, 100_000), (1, 100_000), (2, 20), (3, 9)])
+def test_the_stream_spend_and_the_report_follow_the_rule(tmp_path: Path, seed: int, retention: int) -> None:
+    world = World(tmp_path, seed, retention)
+    truth, draw, pacer, spent = Truth(world), world.random, Pacer(world), 0
+    clients = [Client(world, name, draw.choice(ZONES)) for name in ADVERTISERS[:2]]
+
+    def accept(events: list[dict]) -> None:
+        """Spend counts those of the future too, which the model can't know."""
+        World.accept(world, [each for each in events if each["time"] <= world.now])
+
+    world.accept = accept
+    for turn in range(90):
+        for _ in range(3):
+            draw.choice((world.send, world.send, world.send, world.tick, world.step, world.step, world.compact))()
+        if turn % 15 == 14:
+            world.replay()
+            world.settle()
+        if turn % 5 == 4:
+            world.expire()
+            clients[0].file()
+        if draw.random() < 0.3:
+            draw.choice(clients).change_something(may_move=retention == 100_000)
+        if draw.random() < 0.03:
+            pacer.lose_the_sheet()
+        pacer.look()
+        now, spend = world.now // MINUTE_MS, pacer.spend() if turn % 7 == 6 else None
+        for client in clients:
+            model, name = Model(client, truth, now + 1), client.advertiser
+            lefts = {owner: left for owner in OWNERS if (left := model.left(owner, now))}
+            closed = {owner: "spent" for owner, left in lefts.items() if not min(left.values())}
+            assert {owner: state for (whose, owner), state in pacer.closed.items() if whose == name} == closed
+            spent += len(closed)
+            if spend is None:
+                continue
+            today = min(m for m in range(client.opened, now + 1) if day_of(m, client.zone) == day_of(now, client.zone))
+            listed = {owner: own for (whose, owner), own in spend.items() if whose == name}
+            for shown in [pacer.report(name), *([listed] if listed or retention == 100_000 else [])]:
+                assert shown.keys() == lefts.keys()
+                for owner, own in shown.items():
+                    assert Fraction(own["billed"]) == round(model.between(owner, today, now + 1), 2)
+                    assert own["state"] == closed.get(owner, "open")
+                    due = {kind: round(left and max(left, CENT), 2) for kind, left in lefts[owner].items()}
+                    assert {kind: Fraction(each["left"]) for kind, each in own["budgets"].items()} == due
+    assert spent > 10
+
+
+def test_a_late_event_from_before_yesterday_spends_a_total_budget_on_the_stream(tmp_path: Path) -> None:
+    world = World(tmp_path, 0)
+    client, pacer = Client(world, "a1", "UTC", cpc="1"), Pacer(world)
+    client.budget("c1", "total", "3", START - HISTORY)
+
+    def click(name: str, minute: int) -> None:
+        world.accept([{"id": name, "type": "click", "advertiser": "a1", "campaign": "c1", "time": minute * MINUTE_MS}])
+        world.settle()
+
+    click("first", START)
+    for name in "second", "third":
+        for _ in range(3):
+            world.now += 24 * 60 * MINUTE_MS
+            world.settle()
+            pacer.look()
+        assert pacer.closed == {}
+        click(name, START + 1)
+        for _ in range(5):
+            world.compact()
+        pacer.look()
+    assert pacer.closed == {("a1", "c1"): "spent"}
+    assert pacer.report("a1")["c1"]["budgets"]["total"]["spent_at"] == "2027-01-15T08:01:00Z"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_preview_has_the_change_in_what_is_billed(tmp_path: Path, seed: int) -> None:
+    world = World(tmp_path, seed)
+    truth, timeline, store = Truth(world), world.timeline, world.store
+    client, start = Client(world, "a1", ZONES[0]), START - 10 * (seed % 2)
+    client.budget("c1", "day", "2.50", START + seed)
+    client.budget("", "total", "14", START - 20)
+    for _ in range(40):
+        world.send()
+        world.tick()
+    world.settle()
+    end = timeline.exact_until
+    before = Model(client, truth, end)
+    assert world.propose(records.BeginEpoch(epoch := Epoch(2, Rules(block_publishers=("p1", "p2"))), start))
+    scope = timeline.replay.counted, timeline.archived, start
+    blocks, *_ = count_range(store, 0, world.settings, timeline.select("archive"), epoch, *scope, END_OF_TIME)
+    assert world.propose(records.Staged(2, *scope, END_OF_TIME, blocks))
+    staged, books = [*{*visible_blocks(timeline, start, end), *timeline.select("block")}], View.of_all(timeline)
+    rest = Unfinished.of(timeline, epoch, end), Served.of(timeline, epoch, books)
+    changes = price_preview(store, staged, timeline.schedule, 2, start, end, (), books, *rest)
+    (change,) = (each for each in changes if each.advertiser == "a1")
+    assert world.propose(records.Activate(2))
+    world.settle()
+    after = Model(client, truth, end)
+    assert Fraction(change.billed) == after.between("", client.opened, end) - before.between("", client.opened, end)
+    assert Fraction(change.unrounded) < Fraction(change.billed)
