@@ -8,6 +8,7 @@ from decimal import ROUND_HALF_EVEN, Decimal
 from typing import Any
 
 from .check_answers import add_up
+from .check_budgets import billed_by_minute, budgets_in, cap_problems, credit_problems
 from .events import CAMPAIGNS, PROFILES
 from .findings import Findings, milliseconds
 from .prices import Prices
@@ -271,7 +272,10 @@ class Books:
             billers = [other for other in earlier if any(_same_item(line, each) for each in other["adjustments"])]
             last = max([source, *billers], key=self._turn)
             self._check_causes(invoice, line, last, _period(source), minutes)
-        if Decimal(invoice["total"]) != _paid(invoice["lines"] + invoice["adjustments"]):
+        capped = invoice["lines"] + invoice["adjustments"] + invoice.get("overdelivery", [])
+        self._findings.seen["entries of overdelivery"] += len(invoice.get("overdelivery", []))
+        self._findings.seen["credits"] += len(invoice.get("credits", []))
+        if Decimal(invoice["total"]) != _paid(capped) - _paid(invoice.get("credits", [])):
             self._fail(invoice, "has a wrong total", "money")
 
     def _check_causes(
@@ -297,11 +301,40 @@ class Books:
             self._fail(invoice, f"gives wrong causes, of {sorted(possible)}, for {line}", "adjustment causes")
         self._findings.seen.update(f"adjustments by {cause}" for cause in sorted(causes & _CAUSES))
 
+    def _check_budgets(self, closing: Invoice, final: list[Window]) -> None:
+        """Uninvoiced minutes use budgets too. The last history of the rates, which is checked, gives their prices."""
+        path = f"/v1/advertisers/{self._name}/rates"
+        budgets = next((budgets_in(call.body) for call in self._record.calls if call.path == path), {})
+        if not budgets:
+            for invoice in (each for each in self._invoices.values() if each.get("overdelivery")):
+                self._fail(invoice, "has overdelivery without a budget", "budgets")
+            return
+        read = [call for call in self._record.calls if call.status == 200 and call.path == f"{path}/history"]
+        in_doubt = (len(self._prices.of(w.start, self._made(closing)[0], math.inf)) > 1 for w in final)
+        if not read or any(in_doubt):
+            self._findings.seen["budgets with rates in doubt"] += 1
+            return
+        costs: dict[int, Counter[str]] = defaultdict(Counter)
+        for window in final:
+            (rates,) = (each["rates"] for each in read[-1].reply["history"] if _covers(each, window.start))
+            if budgets_in(rates) != budgets:
+                self._findings.fail("budgets", f"{self._name} has the budgets {budgets_in(rates)}, not {budgets}")
+            for each in _valid(add_up([window])):
+                cpm, cpc = (price_of(rates, each["campaign"], name) for name in ("cpm", "cpc"))
+                costs[window.start][each["campaign"]] += each["impressions"] * cpm / 1000 + each["clicks"] * cpc
+        self._findings.seen["settled budgets"] += len(budgets)
+        billed = billed_by_minute(costs, budgets)
+        for problem in cap_problems(self._invoices.values(), budgets, billed, UNITS[closing["currency"]]):
+            self._findings.fail("budgets", f"{self._name}, {problem}")
+
     def _check_settled(self, final: list[Window]) -> None:
         closing = [each for each in self._invoices.values() if _period(each)[0] == self._record.spans[-1][0]]
         if not closing:
             self._findings.fail("completion", f"{self._name} got no last invoice: {self._requests[-1].reply}")
             return
+        for problem in credit_problems(self._record, self._name, self._invoices.values(), self._asked(closing[0])):
+            self._findings.fail("credits", f"{self._name}: {problem}")
+        self._check_budgets(closing[0], final)
         adjustments = [line for invoice in self._invoices.values() for line in invoice["adjustments"]]
         for key, invoice in self._invoices.items():
             start, end = _period(invoice)

@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from .events import random_rules
@@ -21,6 +21,8 @@ class Operators:
         self._dating = random.Random(f"dates {record.seed}")
         self.declaration: Callable[[], dict[str, Any]] = dict
         """Gives each order's sums and views."""
+        self.has_level_7 = False
+        """Whether the cluster had it when the run began. Budgets and credits need it."""
         self.billed = range(min(8, len(record.advertisers)))
         self.about_to: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         """Set just before a call of that kind, so that a fault can be aimed at it."""
@@ -127,9 +129,16 @@ class Operators:
         """Bills a minute or two at a time. Some periods are repeated, overlap or are still open."""
         draw, record = random.Random(f"invoices {advertiser} {self._record.seed}"), self._record
         currency = "JPY" if advertiser % 4 == 3 else "USD"
-        await self._set_rates(draw, advertiser, currency)
+        await self._set_rates(draw, advertiser, currency, budgets=self._budgets(advertiser))
+        crediting, path = (
+            random.Random(f"credits {advertiser} {record.seed}"),
+            f"/v1/advertisers/{record.advertisers[advertiser]}/credits",
+        )
         while now() < record.ended:
             await asyncio.sleep(draw.uniform(1, 7))
+            if self.has_level_7 and crediting.random() < 0.3:
+                number = crediting.randrange(1, 12)  # So some are posted again.
+                await self._insist("POST", path, {"id": f"ticket-{number}", "amount": f"{(-1) ** number * number}"})
             if draw.random() < 0.2:
                 await self._set_rates(draw, advertiser, currency)
             if self._dating.random() < 0.2:
@@ -145,9 +154,26 @@ class Operators:
             self.about_to["invoicing"].set()
             await self._issue(advertiser, start, end)
 
-    async def _set_rates(self, draw: random.Random, advertiser: int, currency: str, start: int | None = None) -> None:
+    def _budgets(self, advertiser: int) -> list[dict[str, Any]]:
+        """The advertiser's own and those of two campaigns. They are set once, and every later PUT must keep them."""
+        if not (self.has_level_7 and advertiser % 2):
+            return []
+        draw = random.Random(f"budgets {advertiser} {self._record.seed}")
+        kinds = ("total", 3), ("day", 1), ("total", 1)
+        return [{"budgets": {kind: str(round(size * 10 ** draw.uniform(1, 3.5)))}} for kind, size in kinds]
+
+    async def _set_rates(
+        self,
+        draw: random.Random,
+        advertiser: int,
+        currency: str,
+        start: int | None = None,
+        budgets: Sequence[dict[str, Any]] = (),
+    ) -> None:
         cpm, cpc, special = (f"{draw.randint(1, 3000) * 0.005:.3f}" for _ in range(3))
         rates = {"currency": currency, "tz": "UTC", "cpm": cpm, "cpc": cpc, "campaigns": {"c1": {"cpc": special}}}
+        if budgets:
+            rates |= budgets[0] | {"campaigns": {"c1": {"cpc": special} | budgets[1], "c2": budgets[2]}}
         dated = rates if start is None else {**rates, "from": start}
         await self._insist("PUT", f"/v1/advertisers/{self._record.advertisers[advertiser]}/rates", dated)
 

@@ -59,6 +59,7 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
     async with gateways.session, dashboards.session:
         record = _begin(await _settings(gateways), plan)
         operators = Operators(record, gateways, plan.trap)
+        operators.has_level_7 = (await gateways.insist([], "GET", "/v1/status")).reply.get("level", 0) >= 7
         measures = Measures(record, gateways, operators)
         if not plan.plain:
             await _declare(measures, record, plan)

@@ -313,7 +313,8 @@ def test_a_preview_has_the_change_in_what_is_billed(tmp_path: Path, seed: int) -
     world.settle()
     end = timeline.exact_until
     before = Model(client, truth, end)
-    assert world.propose(records.BeginEpoch(epoch := Epoch(2, Rules(block_publishers=("p1", "p2"))), start))
+    epoch = Epoch(2, Rules(block_publishers=("p1", "p2")))
+    assert world.propose(records.BeginEpoch(epoch, start))
     scope = timeline.replay.counted, timeline.archived, start
     blocks, *_ = count_range(store, 0, world.settings, timeline.select("archive"), epoch, *scope, END_OF_TIME)
     assert world.propose(records.Staged(2, *scope, END_OF_TIME, blocks))

@@ -50,6 +50,7 @@ def test_the_demo_tells_its_story_and_leaves_nothing_behind(demo, tmp_path):
     assert exact == live
     assert "free-prizes.example has a click rate of 100%, from 8 addresses" in told
     assert re.search(r"own auction price, the clicks, and [1-9][\d,]* conversions", told)
+    assert re.search(r"clearance ran out of its budget of 200.00 at \S+ The invoice takes off the [\d.]+ that", told)
     assert re.search(r"blocks it\. [\d.]+ s later its clicks are filtered", told)
     assert re.search(r"adjusts it by -[\d,]+ clicks, -[\d.]+ USD", told)
     gateway, token, advertiser = re.search(r"Dashboard: (\S+)/#token=(\S+)&advertiser=(\S+)", told).groups()

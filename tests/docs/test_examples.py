@@ -68,6 +68,10 @@ def test_the_readme(shell):
     assert re.search(r"spring +0 +1 +0 +0 +provisional", output)
 
 
+def test_the_budgets(shell):
+    assert re.search(r"(?s)112\.00.*-12\.00.*-35\.00.*total +65\.00", shell(examples("docs/budgets.md", "sh")))
+
+
 def test_the_tutorial(shell, tmp_path):
     output = shell(examples("docs/tutorial.md", "sh"))
     for promised in (

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-from kestrel.cli.demotraffic import MEASURES, RATES, VICTIM, VISITS_A_MINUTE, Event, Traffic
+from kestrel.cli.demotraffic import BUDGETED, MEASURES, RATES, VICTIM, VISITS_A_MINUTE, Event, Traffic
 from kestrel.cli.output import say
 from kestrel.client import AsyncClient, Window
 from kestrel.client.tasks import task_group
@@ -89,6 +89,7 @@ class Story:
         self._narrate(
             f"That bills each impression at its own auction price, the clicks, and {conversions:,} conversions."
         )
+        await self._point_out_budget(first)
         await asyncio.sleep(CALM_S)
         self._attacking = True
         self._narrate(f"The clicks of {VICTIM} look odd. Watch its click rate.")
@@ -108,6 +109,14 @@ class Story:
         )
         await turned_exact
         return str(first["id"])
+
+    async def _point_out_budget(self, invoice: dict[str, Any]) -> None:
+        (standing,) = (await self._client.call("GET", f"/v1/advertisers/{VICTIM}/budgets"))["budgets"]
+        budget, (over,) = standing["budgets"]["total"], invoice["overdelivery"]
+        self._narrate(
+            f"Its campaign {BUDGETED} ran out of its budget of {budget['limit']} at {budget['spent_at']}. "
+            f"The invoice takes off the {over['amount'].lstrip('-')} that it cost after that."
+        )
 
     async def _seed(self) -> None:
         events = await asyncio.to_thread(

@@ -15,12 +15,14 @@ CAMPAIGNS = {
     "harbor-coffee": ("subscriptions", "cold brew", "gift cards"),
     "lumen-travel": ("city breaks", "ski week", "last minute"),
 }
+BUDGETED, BUDGET = "clearance", "200.00"
+"""That campaign costs about twice as much in the first invoice's week."""
 RATES = {
     VICTIM: {
         "currency": "USD",
         "cpc": "0.40",
         "prices": {"impression": {"of_sum": "0.001"}, "conversion": {"each": "3"}},
-        "campaigns": {"retargeting": {"cpc": "0.55"}},
+        "campaigns": {"retargeting": {"cpc": "0.55"}, BUDGETED: {"budgets": {"total": BUDGET}}},
     },
     "harbor-coffee": {"currency": "USD", "cpm": "1.80", "cpc": "0.25"},
     "lumen-travel": {"currency": "EUR", "tz": "Europe/Berlin", "cpm": "4.00", "cpc": "0.90"},

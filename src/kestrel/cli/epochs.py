@@ -182,6 +182,8 @@ def _print_changes(preview: dict[str, Any]) -> None:
     total = preview["total"]
     types = "".join(f", {text}" for text in describe_types(total, "+"))
     money = "".join(f", {amount} {currency}" for currency, amount in total["money"].items())
+    if billed := ", ".join(f"{amount} {currency}" for currency, amount in total.get("billed", {}).items()):
+        money += f" (billed, after budgets: {billed})"
     say(
         f"Preview: {total['impressions']:+,} impressions, {total['clicks']:+,} clicks{types}{money}; "
         f"{plural(preview['advertisers_affected'], 'advertiser')} affected."

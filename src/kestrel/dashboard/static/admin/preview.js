@@ -137,6 +137,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
     fact("Clicks", signed(total.clicks)),
     ...addedTypes([total]).map((type) => fact(type, signed(eventsOf(total, type)))),
     fact("Money", moneyOf(total).join(", ") || NONE),
+    total.billed && fact("Billed, after budgets", moneyOf({ money: total.billed }).join(", ")),
   );
   new Table(byId("preview-advertisers"), {
     label: "Advertisers affected",

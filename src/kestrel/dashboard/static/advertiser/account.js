@@ -5,9 +5,16 @@ import { Cursor } from "./cursor.js";
 import { hasCounts, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
 
+/** Budgets change no estimate, so they must neither cut a window nor set a campaign apart. */
+function withoutBudgets({ budgets, campaigns, ...rates }) {
+  const own = Object.entries(campaigns).map(([name, { budgets, ...prices }]) => [name, prices]);
+  return { ...rates, campaigns: Object.fromEntries(own.filter(([, prices]) => Object.keys(prices).length)) };
+}
+
 export class Account {
   /** The current ones. Null if there are none, and undefined until the cluster has said. */
   rates = undefined;
+  hasBudgets = false;
   times = timesIn("UTC");
   /** Whether the rates, which name the zone, have been read, or that has failed. */
   zoneSettled = false;
@@ -63,7 +70,9 @@ export class Account {
       return { history: [] };
     });
     const differs = ({ rates }, index, all) => JSON.stringify(rates) !== JSON.stringify(all[index - 1]?.rates);
-    const history = answer.history.filter(differs);
+    const history = answer.history.map((each) => ({ ...each, rates: withoutBudgets(each.rates) })).filter(differs);
+    const owners = answer.history.flatMap(({ rates }) => [rates, ...Object.values(rates.campaigns)]);
+    this.hasBudgets = owners.some(({ budgets }) => budgets);
     const rates = history.findLast(({ from }) => !from || from <= answer.next_minute)?.rates ?? null;
     const known = JSON.stringify([rates, history]);
     if (known === this.#known) return false;

@@ -4,6 +4,7 @@ import { byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { billed, count, digitsOf, moneyIn, signed } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
 import { pricesOf, typeChanges, typeCsvColumns, typeTableColumns, typesOfLine } from "./billed.js";
+import { ownerColumn } from "./budgets.js";
 import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
 
 const CAUSES = { amendment: "late events", epoch: "new rules", rates: "new prices" };
@@ -13,6 +14,13 @@ const COLUMNS = [
 ];
 
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
+const whyOver = ({ invoice, causes }) => {
+  if (!invoice) return "the budget was spent";
+  return causes.map((cause) => (cause === "rates" ? "new prices or budgets" : CAUSES[cause])).join(", ") || "rounding";
+};
+/** With the sign that they have in the total. */
+const creditsOf = ({ credits = [] }) =>
+  credits.map(({ amount, ...each }) => ({ ...each, amount: amount.startsWith("-") ? amount.slice(1) : `-${amount}` }));
 const noticesOf = ({ notices }, line) => notices?.get(line) ?? [];
 const unread = ({ notices }, line) => !notices && line.causes?.includes("epoch") && "The notices could not be read.";
 
@@ -103,12 +111,41 @@ export function showInvoice(invoice, times, whole) {
       ...inWords("Prices now", adjustments, pricesOf),
     ],
   }).show(adjustments);
+
+  const [overdelivery, credits] = [invoice.overdelivery ?? [], creditsOf(invoice)];
+  [byId("invoice-over").hidden, byId("invoice-credited").hidden] = [!overdelivery.length, !credits.length];
+  fill(byId("overdelivery-subtotal"), `Subtotal of overdelivery: ${money(subtotal(invoice, overdelivery))}`);
+  fill(byId("credits-subtotal"), `Subtotal of credits and charges: ${money(subtotal(invoice, credits))}`);
+  const whichPeriod = (from, each) => (each.invoice ? corrected(from, each) : "This one");
+  new Table(byId("invoice-overdelivery"), {
+    ...paging,
+    label: "Overdelivery",
+    key: (each) => `${each.invoice} ${each.campaign ?? ""}`,
+    columns: [
+      ownerColumn,
+      { title: "Period", kind: "words", value: (each) => each.from ?? invoice.from, show: whichPeriod },
+      numeric("Amount", "amount", money),
+      { title: "Because", kind: "words", value: whyOver },
+    ],
+  }).show(overdelivery);
+  new Table(byId("invoice-credits"), {
+    ...paging,
+    label: "Credits and charges",
+    key: (each) => each.id,
+    columns: [
+      { title: "Reference", kind: "name", value: (each) => each.id, show: foreign },
+      numeric("Amount", "amount", money),
+      { title: "Notice", kind: "words", value: (each) => each.notice, show: foreign },
+    ],
+  }).show(credits);
 }
 
 export function saveInvoice(invoice, times) {
   const { id, advertiser, currency, lines, adjustments } = invoice;
   const types = typeCsvColumns(lines, adjustments);
-  const columns = adjustments.some(pricesOf) ? [...COLUMNS, "prices_now"] : COLUMNS;
+  const [overdelivery, credits] = [invoice.overdelivery ?? [], creditsOf(invoice)];
+  const more = [adjustments.some(pricesOf) && "prices_now", credits.length && "credit_id"];
+  const columns = [...COLUMNS, ...more.filter(Boolean)];
   const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }, elsewhere = {}) => {
     const when = { local_start: localTime(times, from), local_end: localTime(times, to), time_zone: times.zone };
     const cells = { ...given, ...when, invoice: id, advertiser, row: kind, amount: decimal(amount), currency };
@@ -121,6 +158,10 @@ export function saveInvoice(invoice, times) {
     prices_now: pricesOf(line),
     notice: unread(invoice, line) || noticesOf(invoice, line).join(" "),
   });
+  const withSubtotal = (kind, entries, toRow) =>
+    entries.length ? [...entries.map(toRow), row(`subtotal of ${kind}`, { amount: subtotal(invoice, entries) })] : [];
+  const over = (each) => row("overdelivery", { ...each, corrects_invoice: each.invoice, because_of: whyOver(each) });
+  const credited = (each) => row(each.amount.startsWith("-") ? "credit" : "charge", { ...each, credit_id: each.id });
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],
     [
@@ -129,6 +170,8 @@ export function saveInvoice(invoice, times) {
       row("subtotal of lines", { amount: subtotal(invoice, lines) }),
       ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line), source: line })),
       row("subtotal of adjustments", { amount: subtotal(invoice, adjustments) }),
+      ...withSubtotal("overdelivery", overdelivery, over),
+      ...withSubtotal("credits and charges", credits, credited),
       row(isCredit(invoice) ? "total (credit)" : "total", { amount: invoice.total }),
       ...(invoice.incomplete ?? []).map((range) => row("incomplete: records were lost", { ...range, amount: "" })),
       ...(invoice.other_currencies ?? []).map(({ total, ...other }) =>
