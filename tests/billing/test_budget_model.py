@@ -300,6 +300,19 @@ def test_a_late_event_from_before_yesterday_spends_a_total_budget_on_the_stream(
     assert pacer.report("a1")["c1"]["budgets"]["total"]["spent_at"] == "2027-01-15T08:01:00Z"
 
 
+def test_a_budget_is_unknown_while_any_of_its_counts_are(tmp_path: Path) -> None:
+    world = World(tmp_path, 0)
+    client, pacer = Client(world, "a1", "UTC"), Pacer(world)
+    client.budget("c1", "total", "3", START - HISTORY)
+    client.budget("c2", "total", "0", START - HISTORY)
+    client.budget("", "total", "9", START)
+    world.settle()
+    for lost, closed in ([(START - 5, START - 4)], {("a1", "c1"): "unknown"}), ([], {}):
+        world.timeline.incomplete = type(world.timeline.incomplete)(lost)
+        pacer.look()
+        assert pacer.closed == closed | {("a1", "c2"): "spent"}
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_preview_has_the_change_in_what_is_billed(tmp_path: Path, seed: int) -> None:
     world = World(tmp_path, seed)

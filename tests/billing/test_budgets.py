@@ -27,6 +27,7 @@ from tests.billing.test_ledger import age
 from tests.billing.test_spend import zone_at_noon
 from tests.cluster import Cluster, event, wait_until
 from tests.docs.pages import examples
+from tests.known_bugs.clusters import order
 from tests.serving.reading import MINUTE, ok, save, this_minute
 from tests.serving.world import START
 
@@ -251,6 +252,28 @@ def test_shuffled_events_sent_twice_across_a_leaders_death_bill_exactly_the_budg
         == 0
     )
     assert next_states(stream) == [("a1", "spring", "open")]
+
+
+def test_budgets_cap_the_prices_of_types_and_sums(start_cluster) -> None:
+    cluster, start = start_cluster("--partitions", "1"), this_minute() - 60 * MINUTE
+    ok(cluster.post("/v1/settings", {"add_types": ["conversion"]}))
+    order(cluster, sums={"conversion": "revenue"}, replay_from=start, new_fields=True)
+    prices = {"conversion": {"each": "1", "of_sum": "0.1"}}
+    ok(
+        cluster.request(
+            "PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "prices": prices, "budgets": {"total": "10"}}
+        )
+    )
+    stream = messages(cluster, 0, cluster.admin_token)
+    save(cluster, [event("late", type="conversion", time=start, revenue="50.000000001")])
+    assert next(stream)["states"] == []
+    assert ok(cluster.get("/v1/advertisers/a1/budgets"))["budgets"][0]["budgets"]["total"]["left"] == "4.00"
+    save(cluster, [event("live", type="conversion", revenue="30")])
+    assert next_states(stream) == [("a1", None, "spent")]
+    save(cluster, [event("later", type="conversion", time=start, revenue="70")])
+    invoice = ok(cluster.post("/v1/invoices", {"advertiser": "a1", "from": start, "to": start + MINUTE}))
+    assert (invoice["total"], invoice["overdelivery"]) == ("10.00", [{"campaign": None, "amount": "-4.00"}])
+    assert ok(cluster.post(f"/v1/invoices/{invoice['id']}/verify"))["ok"]
 
 
 def test_the_commands_the_rates_file_and_who_may_credit(start_cluster, tmp_path) -> None:

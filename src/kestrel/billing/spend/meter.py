@@ -71,7 +71,9 @@ class Meter:
 
     @property
     def campaigns(self) -> int:
-        return sum(len(each.numbers) for each in self._watched.values())
+        """At most so many have their number only for its sake."""
+        own = (len(part.campaigns) for each in self._watched.values() for part in each.account.parts)
+        return sum(own) + sum(len(each.numbers) for each in self._watched.values())
 
     def edges(self) -> Iterator[tuple[str, list[int]]]:
         return ((each.books.advertiser, each.account.edges) for each in self._watched.values())

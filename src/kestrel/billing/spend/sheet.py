@@ -98,8 +98,8 @@ class Sheet:
         self._is_repriced, self._due_unreadable = self._is_repriced or repriced, snapshot.unreadable
         if repriced:  # At each midnight, at least.
             active = np.count_nonzero(np.bincount(self._all_entries().campaign))
-            named = sum(len(each.parts[-1].campaigns) for each in self._accounts.values()) + self._meter.campaigns
-            self.is_bloated = len(campaigns) > 3 * int(active) + 2 * named + SPARE_CAMPAIGNS
+            named = sum(len(part.campaigns) for each in self._accounts.values() for part in each.parts)
+            self.is_bloated = len(campaigns) > 2 * (int(active) + named + self._meter.campaigns) + SPARE_CAMPAIGNS
 
     def _add_up(self) -> None:
         campaigns, repriced = self._campaigns, self._is_repriced

@@ -6,7 +6,9 @@ import { repeat } from "../shared/pace.js";
 import { Table, numeric } from "../shared/table.js";
 import { plainly } from "./errors.js";
 
-const POLL_MS = 3000;
+const POLL_MS = 10_000;
+/** Looking for a first budget takes no request. */
+const LOOK_MS = 500;
 const KINDS = { day: "Daily", total: "Total" };
 
 /** Null stands for the advertiser's own budgets. */
@@ -36,10 +38,11 @@ export function followBudgets(account) {
       { title: "State", kind: "words", value: stateOf },
     ],
   });
+  const isDue = () => account.hasBudgets && !byId("traffic").hidden;
   const read = async () => {
-    if (byId("traffic").hidden) return;
+    if (!isDue()) return;
     const path = `/v1/advertisers/${encodeURIComponent(advertiser)}/budgets`;
-    const { currency, budgets } = account.hasBudgets ? await api.get(path) : { budgets: [] };
+    const { currency, budgets } = await api.get(path);
     const rowsOf = (own) => Object.entries(own.budgets).map(([kind, each]) => ({ ...own, ...each, kind, currency }));
     table.show(budgets.flatMap(rowsOf));
     fill(byId("budgets-error"));
@@ -49,5 +52,5 @@ export function followBudgets(account) {
     fill(byId("budgets-error"), sentence(`budgets can't be read: ${plainly(error)}`), " Less may be left than is shown.");
     byId("budgets-card").hidden = false;
   };
-  repeat(() => POLL_MS, read, fail);
+  repeat(() => (isDue() ? POLL_MS : LOOK_MS), read, fail);
 }
