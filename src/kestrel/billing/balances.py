@@ -15,7 +15,7 @@ from kestrel.archive.query import CountsReader
 from kestrel.billing import days
 from kestrel.billing.books import Billable, Period, View
 from kestrel.billing.budgets import REACH, Plan
-from kestrel.billing.caps import ZERO, Amounts, Balances, Shares, add_shares
+from kestrel.billing.caps import ZERO, Amounts, Balances, Shares
 from kestrel.billing.money import EXACT, Price
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Tariff
@@ -137,7 +137,7 @@ def bill(balances: Balances, plan: Plan, costs: Costs) -> Shares:
     shares = Shares()
     for start, each in sorted(costs.items()):
         if each:
-            add_shares(shares, balances.bill(start, plan.at(start), each))
+            balances.bill(start, plan.at(start), each, shares)
     return shares
 
 
@@ -208,9 +208,9 @@ def keep_expiring(
     spent = read_latest(store, books, history.start)
     balances = resume(plan, spent, first)
     for (start, each), end in zip(costs.items(), bounds[1:], strict=False):
-        if shares := balances.bill(start, plan.at(start), each):
+        if any(each.values()):
             kept = spent[-1] if start == first and spent and spent[-1].start >= began else Spent(start, end, {}, {})
-            add_shares(kept.shares, shares)
+            balances.bill(start, plan.at(start), each, kept.shares)
             yield (books.advertiser, _key(kept.start)), encode(Spent(kept.start, end, kept.shares, balances.totals))
 
 

@@ -112,34 +112,43 @@ class Balances(Struct, array_like=True):
             total = limits.since, max(ZERO, EXACT.subtract(limits.total, used if since == limits.since else ZERO))
         return day, total
 
-    def bill(self, start: int, terms: Terms, costs: Mapping[str, Decimal]) -> Shares:
+    def bill(self, start: int, terms: Terms, costs: Mapping[str, Decimal], shares: Shares) -> Decimal:
         """Bills the campaigns' costs in the next *stretch*: minutes from `start` with the same terms and days.
 
         While no limit changes, capping each minute in turn bills what capping their sum does. So a stretch may be a
-        minute or a whole day.
+        minute or a whole day. It adds the outcome to `shares`, and returns what the advertiser is billed.
         """
         self.turn_to(start, terms)
-        limits = terms.limits
-        with localcontext(EXACT):
-            shares = {name: self._cap(name, start, limits, cost) for name, cost in costs.items() if cost}
-            if shares:
-                shares[OWN] = self._cap(OWN, start, limits, sum([each.billed for each in shares.values()], ZERO))
-        return shares
+        days, totals, limits = self.days, self.totals, terms.limits
+        by_day = [amounts for _, amounts in days.values()]
 
-    def _cap(self, owner: str, start: int, limits: Mapping[str, Limits], cost: Decimal) -> Share:
-        own, billed = limits.get(owner, NO_LIMITS), cost
-        day, total = self.left(owner, own)
-        if day and day[1] < billed:
-            billed = day[1]
-        if total and total[1] < billed:
-            billed = total[1]
-        for _, amounts in self.days.values():
-            amounts[owner] = amounts.get(owner, ZERO) + billed
-        if total:
-            since, used = self.totals.get(owner) or (-1, ZERO)
-            self.totals[owner] = own.since, used + billed if since == own.since else billed
-            total = total[0], total[1] - billed
-        return Share(billed, cost - billed, start, day and (day[0], day[1] - billed), total)
+        def cap(owner: str, cost: Decimal) -> Decimal:
+            daily, zone, total, since = limits.get(owner, NO_LIMITS)
+            billed, share = cost, shares.get(owner) or shares.setdefault(owner, Share())
+            if daily is not None:
+                began, amounts = days[zone]
+                if (day_left := daily - amounts.get(owner, ZERO)) < billed:
+                    billed = day_left = max(ZERO, day_left)
+            share.total = share.day = None
+            if total is not None:
+                used = kept[1] if (kept := totals.get(owner)) and kept[0] == since else ZERO
+                if (total_left := total - used) < billed:
+                    billed = total_left = max(ZERO, total_left)
+                totals[owner], share.total = (since, used + billed), (since, total_left - billed)
+            if daily is not None:
+                share.day = began, day_left - billed
+                if share.first_day is None or share.first_day[0] == began:
+                    share.first_day = share.day
+            for amounts in by_day:
+                amounts[owner] = amounts.get(owner, ZERO) + billed
+            share.billed += billed
+            share.overdelivery += cost - billed
+            share.last = start
+            return billed
+
+        with localcontext(EXACT):
+            campaigns = [cap(name, cost) for name, cost in costs.items() if cost]
+            return cap(OWN, sum(campaigns, ZERO)) if campaigns else ZERO
 
 
 Drifts = dict[str, tuple[Decimal, Decimal]]

@@ -20,7 +20,7 @@ from kestrel.billing import balances, charges, ledger
 from kestrel.billing.balances import History
 from kestrel.billing.books import Billable, View
 from kestrel.billing.budgets import Plan, has_budgets, read_plan
-from kestrel.billing.caps import OWN, ZERO
+from kestrel.billing.caps import ZERO
 from kestrel.billing.money import EXACT, EXACT_DIGITS, RATES_KEY, add_up, rounded
 from kestrel.billing.periods import read_parts
 from kestrel.billing.tariff import read_tariff
@@ -168,8 +168,8 @@ def _change_in_billed(
     for sign in -1, 1:
         used = opening.copy()
         for start, each in sorted(costs.items()):
-            if shares := used.bill(start, plan.at(start), each):
-                found[tariff.at(start).rates.currency].append(EXACT.multiply(shares[OWN].billed, sign))
+            billed = used.bill(start, plan.at(start), each, {})
+            found[tariff.at(start).rates.currency].append(EXACT.multiply(billed, sign))
         balances.add_usage(costs, tariff, starts, changes)
     return {currency: add_up(amounts) for currency, amounts in found.items()}
 

@@ -45,8 +45,8 @@ def cap_periods(
             if (period := period_of(start)) and period[0] == start:
                 used.turn_to(start, plan.at(start))
                 openings[period] = used.copy()
-            if billed := costs and used.bill(start, plan.at(start), costs):
-                add_shares(shares[period], billed)
+            if costs:
+                used.bill(start, plan.at(start), costs, shares[period])
 
     capped, roundings = {}, Roundings()
     for period in periods:

@@ -121,10 +121,8 @@ def _follow(
     for start in starts:
         used.turn_to(start, terms := plan.at(start))
         ran_out = {key: ran_out.get(key, start) for key in _spent(used, terms.limits)}
-        billed = used.bill(start, terms, costs.get(start, {}))
+        used.bill(start, terms, costs.get(start, {}), shares if start >= today else {})
         ran_out |= {key: start for key in _spent(used, terms.limits) if key not in ran_out}
-        if start >= today:
-            add_shares(shares, billed)
     return used, shares, ran_out
 
 
