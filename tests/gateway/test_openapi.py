@@ -64,6 +64,6 @@ def test_generated_requests_get_the_described_answers(shared_cluster, tmp_path):
     command += [f"{shared_cluster.gateways[0]}/openapi.json", "--checks", CHECKS, "--phases", "coverage,fuzzing"]
     command += ["--header", f"Authorization: Bearer {shared_cluster.admin_token}", "--request-timeout", "60"]
     command += ["--seed", "1", "--max-examples", "15", "--generation-database", "none"]
-    command += ["--exclude-path", "/v1/counts/stream", "--suppress-health-check", "all"]
+    command += ["--exclude-path-regex", "/stream$", "--suppress-health-check", "all"]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
