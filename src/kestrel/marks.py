@@ -25,6 +25,8 @@ _decode = msgspec.msgpack.Decoder(tuple[bytes, _Number, list[_Number]]).decode
 class Verdict(StrEnum):
     KEPT = "kept"
     LOST = "lost"
+    FOREIGN = "foreign"
+    """It is of an unrelated cluster, whose events don't belong in this one."""
     UNKNOWN = "unknown"
     """A partition did not answer, or an upgrade is not finished. Ask again later."""
 

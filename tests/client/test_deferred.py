@@ -23,19 +23,30 @@ async def test_it_is_reported_once_holds_up_nothing_and_counts_when_its_time_com
         FakeGateway(lambda e, _: verdicts.get(e["id"], "saved")) as gateway,
         AsyncClient(gateway.url, "t") as client,
     ):
-        sender = client.sender(**options)
+        sender = client.sender(**(options or {"rejects": tmp_path / "named.ndjson"}))
         await deliver(sender, range(20))
         await until(lambda: gateway.seen["e0"] > 3)
         assert sender.stats == SenderStats(0, 0, 18, 2)
         verdicts.clear()
         await until(lambda: sender.stats == SenderStats(0, 0, 19, 1))
-    path = tmp_path / ("queue/rejects.ndjson" if options else "kestrel.rejects.ndjson")
+    path = tmp_path / ("queue/rejects.ndjson" if options else "named.ndjson")
     records = [json.loads(line) for line in path.read_text().splitlines()]
     assert [(json.loads(each["content"]), each["temporary"]) for each in records] == [
         (event(0), True),
         (event(1), False),
     ]
     assert path.stat().st_mode & 0o777 == 0o600 and gateway.seen["e1"] == 1
+
+
+async def test_without_a_queue_it_is_logged_whole_and_the_working_folder_is_left_alone(tmp_path, monkeypatch, caplog):
+    """Bug 1381. A deploy may have deleted that folder."""
+    (gone := tmp_path / "release").mkdir()
+    monkeypatch.chdir(gone)
+    gone.rmdir()
+    async with FakeGateway(lambda *_: "rejected") as gateway, AsyncClient(gateway.url, "t") as client:
+        async with client.sender() as sender:
+            await sender.put(event(0) | {"note": "n" * 2000})
+    assert sender.stats.rejected == 1 and "n" * 2000 in caplog.text
 
 
 async def test_a_queue_keeps_them_for_the_next_sender_however_briefly_it_runs(tmp_path):

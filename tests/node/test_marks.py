@@ -11,7 +11,7 @@ from kestrel import marks
 from kestrel.client import Client, witness
 from tests.backup.story import FLAGS, read, run
 from tests.backup.tokens import KEEP, successor
-from tests.cluster import event, wait_until
+from tests.cluster import Cluster, event, wait_until
 from tests.loading.test_kafka import brokers, consume  # noqa: F401
 from tests.meta.test_recovery import lose_store
 from tests.serving.reading import MINUTE, ok, this_minute
@@ -242,11 +242,40 @@ def test_takeovers_power_cuts_and_resizes_lose_no_mark(start_cluster):
     assert sender.stats.resent == 0 and counted(cluster) == sent[0] + len(texts) and not holds_invoices(cluster)
 
 
+def test_saved_events_follow_a_queue_only_to_a_cluster_that_replaces_theirs(start_cluster, tmp_path, caplog):
+    """Bug 1380."""
+
+    def send_through_queue(cluster, name):
+        with Client(cluster.gateways, cluster.token("ingest")) as client:
+            with client.sender(queue_dir=tmp_path / "queue") as sender:
+                sender.put(event(name))
+
+    staging, production = start_cluster(*FLAGS), start_cluster(*FLAGS)
+    send_through_queue(staging, "test")
+    of_staging = acknowledge(staging, "test")
+    staging.stop()
+    wait_until(lambda: send_through_queue(production, "real") or "unrelated" in caplog.text, "the warning")
+    assert counted(production) == 1 and verdicts(production, of_staging) == ["foreign"]
+
+    run(production, "backup", tmp_path / "backup")
+    production.stop()
+    (tmp_path / "rebuilt").mkdir()
+    shutil.copy(production.dir / "secret", tmp_path / "rebuilt")
+    with Cluster(tmp_path / "rebuilt", *FLAGS) as rebuilt:
+        wait_until(lambda: send_through_queue(rebuilt, "new") or counted(rebuilt) >= 2, "the real event")
+        assert counted(rebuilt) == 2
+        of_rebuilt = acknowledge(rebuilt, "new")
+    with Cluster(tmp_path / "restored", *FLAGS, "--restoring") as restored:  # With a new secret.
+        run(restored, "restore", tmp_path / "backup", KEEP)
+        assert verdicts(restored, of_rebuilt) == ["lost"]
+
+
 def test_what_is_no_mark_of_this_cluster_raises_no_alarm(start_cluster):
     cluster = start_cluster("--partitions", "1")
     own, now = marks.read(acknowledge(cluster, "e")).cluster, int(time.time() * 1000)
     invented = [(own, {(0, 1): 2**40}), (own, {(1024, 1): 5}), (own, {(7, 1): 1}), ("0" * 12, {(0, 1): 1})]
-    assert verdicts(cluster, *(marks.write(name, now, places) + ".x" for name, places in invented)) == ["lost"] * 4
+    expected = ["lost", "lost", "lost", "foreign"]
+    assert verdicts(cluster, *(marks.write(name, now, places) + ".x" for name, places in invented)) == expected
     for body in {"marks": ["r2.x"]}, {"marks": ["m1."]}, {"marks": ["m1.é"]}, {"marks": ["m1.kwEC"] * 257}, []:
         assert cluster.post("/v1/marks", body).status in (400, 422)
     assert cluster.post("/v1/marks", {"marks": []}, token=cluster.token("advertiser", "a1")).status == 403

@@ -98,7 +98,8 @@ def check_process(started_in: int) -> None:
 
 
 def _log_rejection(rejection: Rejection) -> None:
-    log.error("event rejected: %s: %r", rejection.reason, rejection.event[:1000])
+    """Whole, since a sender without a queue has no other copy."""
+    log.error("event rejected: %s: %r", rejection.reason, rejection.event)
 
 
 class AsyncSender:
@@ -123,8 +124,8 @@ class AsyncSender:
         self._transport = transport
         self._timeout = timeout
         self._on_rejected = on_rejected or _log_rejection
-        if rejects is None and (queue_dir or not on_rejected):
-            rejects = Path(queue_dir, "rejects.ndjson") if queue_dir else "kestrel.rejects.ndjson"
+        if rejects is None and queue_dir:
+            rejects = Path(queue_dir, "rejects.ndjson")
         self._rejects = Path(rejects).absolute() if rejects else None
         self._batch_bytes = batch_bytes
         self._queue_dir = queue_dir

@@ -109,6 +109,7 @@ class Witness:
         """For each cluster and log: the run of its last mark, the highest position in that, and when that came."""
         self._checked_at = self._due_at = -math.inf
         self._failures = 0
+        self._has_warned = False
         self.settled: set[Run] = set()
         """Runs that were still whole after they had ended. A loss of one would take the log's later runs too."""
 
@@ -145,6 +146,9 @@ class Witness:
         self._latest = {key: each for key, each in self._latest.items() if each[0] in whole.highest}
         whole.forget(self.settled)
         verdicts = await self._ask(whole.texts())
+        if Verdict.FOREIGN in verdicts.values() and not self._has_warned:
+            self._has_warned = True
+            log.warning("an unrelated cluster acknowledged earlier events, so they are not sent to this one")
         if Verdict.LOST in verdicts.values():
             texts = [text for span in spans for text in span.texts()]
             verdicts = await self._ask([*dict.fromkeys(texts)])

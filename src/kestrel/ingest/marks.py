@@ -60,27 +60,32 @@ class Marks:
             claims.append(self._claims_of(text))
             await asyncio.sleep(0)
         by_home = defaultdict[int, set[Claim]](set)
-        for claim in (claim for own in claims for claim in own or ()):
+        for claim in (claim for own in claims if isinstance(own, list) for claim in own):
             by_home[home_of(claim.log)].add(claim)
         asked = {home: self._ask(home, own) for home, own in by_home.items() if self._view.level >= 7}
         lost = {home: await asyncio.shield(answer) for home, answer in asked.items()}
 
-        def verdict(own: list[Claim] | None) -> Verdict:
-            if own is None or any(claim in (lost.get(home_of(claim.log)) or ()) for claim in own):
+        def verdict(own: list[Claim] | Verdict) -> Verdict:
+            if isinstance(own, Verdict):
+                return own
+            if any(claim in (lost.get(home_of(claim.log)) or ()) for claim in own):
                 return Verdict.LOST
             return Verdict.UNKNOWN if any(lost.get(home_of(claim.log)) is None for claim in own) else Verdict.KEPT
 
         return json_response({"marks": list(map(verdict, claims))})
 
-    def _claims_of(self, text: str) -> list[Claim] | None:
-        """None if it is of a cluster that this one does not continue.
+    def _claims_of(self, text: str) -> list[Claim] | Verdict:
+        """Or the verdict, if no log of this cluster can have it.
 
-        Only an alarm needs the signature. A restore may have a new secret, and its senders need an answer all the same.
+        A restore may have a new secret, and its senders need an answer all the same. Its backup doesn't name a cluster
+        that was restored from it before, so until it is confirmed, it takes any cluster for one that it replaces.
         """
         mark = marks.read(text)
         own, *sources = (each[:CLUSTER_CHARACTERS] for each in (self._view.cluster.id, *self._restore.source()))
-        if mark.cluster not in (own, *sources) or any(home_of(each.log) >= len(self._wanted) for each in mark.places):
-            return None
+        if mark.cluster not in (own, *sources):
+            return Verdict.LOST if self._restore.probation or self._signer.verify(text) else Verdict.FOREIGN
+        if any(home_of(each.log) >= len(self._wanted) for each in mark.places):
+            return Verdict.LOST
         is_proof = mark.cluster == own and self._signer.verify(text) is not None
         return [Claim(log, position, mark.time, run, is_proof and run > 0) for log, run, position in mark.places]
 
