@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 from botocore.exceptions import ClientError
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from kestrel.meta import codec
 from tests.backup.story import FLAGS, HOUR, confirm, reach, read, run
 from tests.backup.tokens import KEEP, expect, issue, namespace_of, revoke, statuses, successor
 from tests.cluster import Etcd, event, wait_until
+from tests.meta.test_recovery import lose_store
 from tests.s3 import S3, Fault
 from tests.serving.reading import MINUTE, ok, save, this_minute
 
@@ -174,7 +176,7 @@ def test_a_bucket_brings_back_orders_lists_revocations_rates_and_invoices(start_
     old.stop()
 
     with successor(old, tmp_path / "new", "--archive", s3.url) as new:
-        run(new, "restore", backup, KEEP)
+        assert "are lost" not in " ".join(run(new, "restore", backup, KEEP)["notes"])
         expect(new, valid=[kept], ended=[leaked])
         assert ok(new.get("/v1/types")) == {"types": ["impression", "click", "sale"], "unconfirmed": True}
         assert invoice(new) == sent
@@ -213,10 +215,61 @@ def test_a_partition_that_lost_its_disks_takes_its_rates_and_invoices_back_from_
     cluster.kill(0, 1, 2)
     for node in range(3):
         cluster.wipe(node)
+    s3.fault = Fault.THROTTLING
     cluster.restart(0, 1, 2)
     wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
+    # Bug 1382: these rates would have taken the place of the lost books.
+    wait_until(lambda: cluster.send([event("live")]).status == 200, "the partition to take events")
+    early = cluster.request("PUT", "/v1/advertisers/acme/rates", {"currency": "USD", "cpc": "9", "from": START})
+    assert early.status == 503 and "from the bucket" in early.json()["detail"]
+    s3.fault = Fault.NONE
     assert read(cluster, f"/v1/invoices/{sent['id']}").json() == sent
     wait_until(lambda: cluster.send(events).status == 202, "the partition to take events")
     save(cluster, events)
     following = invoice(cluster, SECOND)
     assert (following["total"], following["adjustments"]) == ("25.00", [])
+
+    s3.fault = Fault.THROTTLING  # A later leader needs no bucket.
+    cluster.kill(cluster.leader(0))
+    wait_until(lambda: set_price(cluster, "2") or True, "new rates")
+
+
+def test_a_recovery_takes_back_the_sound_books_and_holds_invoices_for_what_is_lost(start_cluster, s3: S3, tmp_path):
+    """Bug 1383. The metadata and the disks lose an order, and the journal has an invoice that was counted under it."""
+    cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--archive", s3.url)
+    save(cluster, clicks("a", START, 100) + clicks("b", START + HOUR, 50))
+    cluster.wait_healthy()
+    cluster.cut_power(0)
+    block(cluster, [FARM])
+    set_price(cluster, "0.5")
+    sent = invoice(cluster)
+    ok(cluster.request("PUT", "/v1/advertisers/unlucky/rates", {"currency": "CHF", "cpc": "1"}))
+    await_journal(s3, "books/", sent["id"], "unlucky")
+    cluster.cut_power(1, 2)
+    cluster.stop()
+    lose_store(cluster)
+    for node in 1, 2:
+        shutil.rmtree(cluster.node_dir(node))
+    for key in [key for key in s3.sizes() if "/entries/" in key and b"CHF" in s3.get(key)]:
+        s3.put(key, b"damaged")
+
+    cluster.start("--recover-metadata", "--accept-loss")
+    assert read(cluster, f"/v1/invoices/{sent['id']}").json() == sent
+    held = wait_until(lambda: (reply := cluster.post("/v1/invoices", SECOND)).status != 503 and reply)
+    assert held.status == 409 and all(each in held.json()["detail"] for each in ("are lost: 2.", "for unlucky."))
+    block(cluster, ["10.0.0.1"])  # It takes the lost epoch's number.
+    confirm(cluster)
+    following = invoice(cluster, SECOND)
+    assert following["total"] == "62.50" and ok(cluster.post(f"/v1/invoices/{following['id']}/verify"))["ok"]
+
+
+def test_a_restore_names_an_invoiced_epoch_whose_order_is_lost(start_cluster, s3: S3, tmp_path):
+    old = start_cluster(*FLAGS, "--archive", s3.url)
+    back_up_before_any_block(old, backup := tmp_path / "backup")
+    block(old, [FARM])
+    await_journal(s3, "books/", invoice(old)["id"])
+    old.stop()
+    for key in [key for key in s3.sizes() if "/metadata/epochs/" in key]:
+        s3.delete(key)
+    with successor(old, tmp_path / "new", "--archive", s3.url) as new:
+        assert "are lost: 2." in " ".join(run(new, "restore", backup, KEEP)["notes"])

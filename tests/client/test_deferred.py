@@ -44,8 +44,8 @@ async def test_without_a_queue_it_is_logged_whole_and_the_working_folder_is_left
     monkeypatch.chdir(gone)
     gone.rmdir()
     async with FakeGateway(lambda *_: "rejected") as gateway, AsyncClient(gateway.url, "t") as client:
-        async with client.sender() as sender:
-            await sender.put(event(0) | {"note": "n" * 2000})
+        await (sender := client.sender()).put(event(0) | {"note": "n" * 2000})
+        await sender.close()
     assert sender.stats.rejected == 1 and "n" * 2000 in caplog.text
 
 

@@ -246,11 +246,10 @@ def test_saved_events_follow_a_queue_only_to_a_cluster_that_replaces_theirs(star
     """Bug 1380."""
 
     def send_through_queue(cluster, name):
-        with Client(cluster.gateways, cluster.token("ingest")) as client:
-            with client.sender(queue_dir=tmp_path / "queue") as sender:
-                sender.put(event(name))
+        with Client(cluster.gateways, cluster.token("ingest")) as client, client.sender(queue_dir=queue) as sender:
+            sender.put(event(name))
 
-    staging, production = start_cluster(*FLAGS), start_cluster(*FLAGS)
+    staging, production, queue = start_cluster(*FLAGS), start_cluster(*FLAGS), tmp_path / "queue"
     send_through_queue(staging, "test")
     of_staging = acknowledge(staging, "test")
     staging.stop()

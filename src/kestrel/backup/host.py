@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, Protocol
 from kestrel.epochs.host import Host as EpochsHost
 
 if TYPE_CHECKING:
-    from kestrel.cluster.config import NodeConfig
     from kestrel.cluster.restore import RestoreLock
     from kestrel.keyring import Keyring
     from kestrel.net.certificates import Certificates
@@ -15,7 +14,6 @@ if TYPE_CHECKING:
 
 
 class Host(EpochsHost, Protocol):
-    config: NodeConfig
     keyring: Keyring
     wal: Wal
     certificates: Certificates | None

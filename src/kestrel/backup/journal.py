@@ -13,7 +13,7 @@ from xxhash import xxh3_128_hexdigest
 
 from kestrel.billing.decisions import Digests, digest_of
 from kestrel.counting.epoch import StoredList
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, NotFound, Unavailable
 from kestrel.meta import codec
 from kestrel.storage.bucket import Bucket
 from kestrel.timeline.files import FileRef
@@ -62,7 +62,10 @@ class Journal:
         return {*await self.bucket.listing(_LISTS)}
 
     async def read_document(self, name: str) -> bytes:
-        return codec.unwrap((await self.bucket.get(name))[0], f"{self.bucket.url}/{name}")
+        try:
+            return codec.unwrap((await self.bucket.get(name))[0], f"{self.bucket.url}/{name}")
+        except NotFound as error:
+            raise Unavailable(f"{error}, since the cluster has just replaced it; try again") from error
 
     async def versions(self, partition: int) -> dict[str, list[int]]:
         """By account, those of its `Contents`, in order."""
@@ -75,6 +78,16 @@ class Journal:
     async def read_contents(self, partition: int, account: str, version: int) -> Contents:
         name = _contents_name(partition, account, version)
         return codec.decode((await self.bucket.get(name))[0], Contents, f"{self.bucket.url}/{name}")
+
+    async def read_latest(self, partition: int, account: str, version: int) -> Contents:
+        """That version, or a later one. The cluster may still be running, as in a drill, and replace it."""
+        while True:
+            try:
+                return await self.read_contents(partition, account, version)
+            except NotFound:
+                if (latest := max((await self.versions(partition)).get(account, [0]))) <= version:
+                    raise
+                version = latest
 
     async def write_contents(self, partition: int, contents: Contents, version: int, outdated: Collection[int]) -> None:
         account = account_of(contents.advertiser)

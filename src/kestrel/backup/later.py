@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from kestrel.backup.host import Host
 from kestrel.backup.merging import later_orders, lists_named
-from kestrel.backup.recovering import CALL_S, Applied, ApplyJournal, read_documents
+from kestrel.backup.recovering import CALL_S, Applied, ApplyJournal, read_documents, shortcomings, some
 from kestrel.backup.revoking import is_outage
 from kestrel.cluster import changes, identity
 from kestrel.cluster.records import SHARED
@@ -27,7 +27,6 @@ from kestrel.meta.batches import batches
 log = logging.getLogger(__name__)
 
 _KEYS = (changes.KEY, orders.PREFIX)
-_NAMED = 20
 
 
 async def apply_later_orders(node: Host, restore: Restore) -> tuple[str, ...]:
@@ -39,7 +38,8 @@ async def apply_later_orders(node: Host, restore: Restore) -> tuple[str, ...]:
     seen = {key: node.view.revision_of(key) for key in map(_key_of, new)}
     # Lists come before their orders, or a leader would pass over the minutes that need one.
     lists = [*{each for order in new for each in lists_named(order)}]
-    applied = await node.leaders.each(lambda number: ApplyJournal(number, restore.source, lists), Applied, CALL_S)
+    epochs = [order.epoch.number for order in new if order.activated]
+    applied = await node.leaders.each(lambda each: ApplyJournal(each, restore.source, lists, epochs), Applied, CALL_S)
     for document in (each for key, each in documents if key == changes.KEY):
         await _take_settings(node.view, document)
     await _store(node.view, new, seen)
@@ -90,16 +90,10 @@ def _describe(in_store: bool, in_bucket: bool, applied: Sequence[Applied], new: 
         yield "Later rates and invoices were read from the bucket. Check that the latest ones are there."
     else:
         yield "No later rates or invoices were found. Repeat any rates that were set after the backup."
-    if diverged := sorted(name for each in applied for name in each.diverged):
-        yield f"The bucket's books differ from the backup's, and were left out, for {_some(diverged)}."
+    yield from shortcomings(applied)
     lacking = {name for each in applied for name in each.lacking}
     if unlisted := [order.epoch.number for order in new if lacking & {each.name for each in lists_named(order)}]:
         yield (
-            f"Long block lists are gone for these epochs: {_some(unlisted)}. Cancel any that is replaying, and order "
+            f"Long block lists are gone for these epochs: {some(unlisted)}. Cancel any that is replaying, and order "
             "their rules again in full, with --from their first minute."
         )
-
-
-def _some(names: Sequence[object]) -> str:
-    more = f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else ""
-    return ", ".join(map(str, names[:_NAMED])) + more

@@ -9,13 +9,13 @@ from kestrel.backup import journal
 from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal
 from kestrel.backup.merging import lists_named
-from kestrel.backup.recovering import recover_books
+from kestrel.backup.recovering import recover_books, shortcomings
 from kestrel.backup.work import for_each
 from kestrel.billing import decisions
 from kestrel.billing.books import SHARED as SHARED_BOOKS
 from kestrel.billing.books import View
 from kestrel.billing.leader import lane_of
-from kestrel.cluster import changes
+from kestrel.cluster import changes, holds
 from kestrel.cluster.records import REVOKED, SHARED
 from kestrel.counting.epoch import StoredList
 from kestrel.epochs import orders
@@ -124,17 +124,19 @@ class BookRecorder:
     """One leadership's. After `trust-disks` it first takes back what the journal has, and the log has lost."""
 
     def __init__(self) -> None:
-        self._recovered_until = 0
         self._versions: dict[str, list[int]] | None = None
         self._recorded: dict[str, int] = {}
         """By advertiser, the version that the journal is known to have."""
 
     async def work(self, node: Host, partition: Partition) -> bool:
-        if self._recovered_until < (lost_until := partition.lost_until):
+        if not await holds.has_read_journal(node.view, partition.number, lost_until := partition.lost_until):
             await partition.until(lambda: partition.timeline.position >= lost_until)
             # This only reads. New disks make a cluster look like a copy, so it doesn't ask whose the journal is.
-            await recover_books(node, partition, Journal(node.config.archive, node.view.cluster.id))
-            self._recovered_until = lost_until
+            applied = await recover_books(node, partition, Journal(node.config.archive, node.view.cluster.id))
+            if cause := " ".join(shortcomings([applied])):
+                await holds.place(node.view, partition.number, f"journal until {lost_until}", cause.rstrip("."))
+            await holds.note_journal_read(node.view, partition.number, lost_until)
+            return True
         if not self._due(partition) or (own := await _own_journal(node, partition)) is None:
             return False
         if self._versions is None:

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import logging
+from collections.abc import Collection, Iterator, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.backup import journal
@@ -14,11 +16,11 @@ from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal
 from kestrel.backup.work import for_each
 from kestrel.billing import decisions
-from kestrel.billing.books import SHARED, View
+from kestrel.billing.books import EPOCH, SHARED, View
 from kestrel.billing.leader import ATTEMPTS, book, contended
 from kestrel.counting.epoch import StoredList
 from kestrel.epochs import orders
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, NotFound
 from kestrel.files.slices import in_slices
 from kestrel.limits import MIB
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -35,6 +37,7 @@ log = logging.getLogger(__name__)
 
 CALL_S = 600.0
 _PAGE_BYTES = 4 * MIB
+_NAMED = 20
 
 
 @levels.since(7)
@@ -61,6 +64,8 @@ class ApplyJournal(Struct, frozen=True):
     partition: int
     cluster: str
     lists: list[StoredList]
+    epochs: list[int]
+    """Those whose activated orders the restore is about to store."""
 
 
 class Applied(Struct, frozen=True):
@@ -70,6 +75,24 @@ class Applied(Struct, frozen=True):
     """The advertisers whose books in the journal don't continue the partition's, and were left out."""
     lacking: list[str] = []
     """The lists that the partition still lacks, by their names in the first partition."""
+    unordered: list[int] = []
+    """The epochs that the journal's invoices were counted under, and whose orders this cluster lacks."""
+
+
+def shortcomings(applied: Sequence[Applied]) -> Iterator[str]:
+    """What an operator must mend before more invoices are issued."""
+    if diverged := sorted(name for each in applied for name in each.diverged):
+        yield f"The bucket's books are damaged or differ from the cluster's, and were left out, for {some(diverged)}."
+    if unordered := sorted({number for each in applied for number in each.unordered}):
+        yield (
+            f"Invoices were issued under these epochs, whose orders or activations are lost: {some(unordered)}. "
+            "Repeat them, or the next invoices undo their effect."
+        )
+
+
+def some(names: Sequence[object]) -> str:
+    more = f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else ""
+    return ", ".join(map(str, names[:_NAMED])) + more
 
 
 def install(node: Host) -> None:
@@ -111,17 +134,17 @@ async def _read(node: Host, request: ReadJournal) -> Page:
             documents.append((key, await where[name].read_document(name)))
 
     size = 0
-    async for some in in_slices(names, REQUESTS_AT_ONCE):
+    async for group in in_slices(names, REQUESTS_AT_ONCE):
         before = len(documents)
-        await for_each(some, read, REQUESTS_AT_ONCE)
+        await for_each(group, read, REQUESTS_AT_ONCE)
         if (size := size + sum(len(content) for _, content in documents[before:])) > _PAGE_BYTES:
-            return Page(documents, some[-1])
+            return Page(documents, group[-1])
     return Page(documents, None)
 
 
 async def _apply(node: Host, request: ApplyJournal) -> Applied:
     await node.restore_lock.require_loading()
-    partition, has_books, diverged = node.leading(request.partition), False, list[str]()
+    partition, found = node.leading(request.partition), list[Applied]()
     await partition.confirm()
 
     def lacking() -> list[StoredList]:
@@ -135,9 +158,13 @@ async def _apply(node: Host, request: ApplyJournal) -> Applied:
         for stored in lacking():
             if journal.list_object(stored).name in present:
                 await _recover_list(node, partition, old, stored)
-        applied = await recover_books(node, partition, old)
-        has_books, diverged = has_books or applied.has_books, diverged + applied.diverged
-    return Applied(has_books, diverged, [each.name for each in lacking()])
+        found.append(await recover_books(node, partition, old, {*request.epochs}))
+    return Applied(
+        any(each.has_books for each in found),
+        [name for each in found for name in each.diverged],
+        [each.name for each in lacking()],
+        [number for each in found for number in each.unordered],
+    )
 
 
 async def _recover_list(node: Host, partition: Partition, old: Journal, stored: StoredList) -> None:
@@ -149,27 +176,44 @@ async def _recover_list(node: Host, partition: Partition, old: Journal, stored: 
     await partition.propose(Lists(await node.files.spread([file], partition.replica.route.nodes)))
 
 
-async def recover_books(node: Host, partition: Partition, old: Journal) -> Applied:
+async def recover_books(node: Host, partition: Partition, old: Journal, coming: Collection[int] = ()) -> Applied:
     """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
-    versions, diverged = await old.versions(partition.number), list[str]()
-    own = {journal.account_of(name): books.version for name, books in partition.timeline.books.items()}
+    versions, diverged, unordered = await old.versions(partition.number), list[str](), list[int]()
+
+    def without_unordered(contents: Contents) -> Contents:
+        """A new order may take such an epoch's number, and its invoices must not be verified by the lost rules."""
+        known = {*coming, *(epoch.number for _, epoch in partition.timeline.schedule)}
+        pins = {key: int(key.removeprefix(EPOCH)) for key in contents.entries if key.startswith(EPOCH)}
+        lost = {key: number for key, number in pins.items() if number not in known and not _is_ordered(node, number)}
+        unordered.extend(lost.values())
+        return replace(contents, entries={key: each for key, each in contents.entries.items() if key not in lost})
 
     async def recover(account: str) -> None:
-        contents = await old.read_contents(partition.number, account, versions[account][-1])
-        for _ in range(ATTEMPTS):
-            if (done := await with_new_snapshots(partial(_book_lacking, node, partition, old, contents))) is None:
-                log.error("the books of %s in %s don't continue this cluster's", contents.advertiser, old.bucket.url)
-                diverged.append(contents.advertiser)
-            if done is not False:
-                return
-        raise contended(contents.advertiser)
+        advertiser = f"the account {account}"
+        try:
+            contents = without_unordered(await old.read_latest(partition.number, account, versions[account][-1]))
+            advertiser = contents.advertiser
+            for _ in range(ATTEMPTS):
+                if (done := await with_new_snapshots(partial(_book_lacking, node, partition, old, contents))) is None:
+                    raise Damaged("they don't continue this cluster's")
+                if done:
+                    return
+            raise contended(advertiser)
+        except Damaged as error:  # It would never pass, and all other advertisers would wait.
+            log.error("the books of %s in %s are left out: %s", advertiser, old.bucket.url, error)
+            diverged.append(advertiser)
 
-    has_lost = partition.timeline.has_lost
-    later = [account for account, each in versions.items() if each[-1] > own.get(account, 0) and has_lost(each[-1])]
+    # Not by the books' own versions, which retention and filing may have raised since the loss.
+    later = [account for account, each in versions.items() if partition.timeline.has_lost(each[-1])]
     shared = journal.account_of(SHARED)  # An invoice needs its pinned epochs, so those go first.
     await for_each([account for account in later if account == shared], recover, 1)
     await for_each([account for account in later if account != shared], recover, REQUESTS_AT_ONCE)
-    return Applied(bool(versions), diverged)
+    return Applied(bool(versions), diverged, unordered=unordered)
+
+
+def _is_ordered(node: Host, epoch: int) -> bool:
+    order = orders.FIRST if epoch == 1 else orders.known(node.view, epoch)
+    return order is not None and (order.activated or order.expired)
 
 
 async def _book_lacking(node: Host, partition: Partition, old: Journal, contents: Contents) -> bool | None:
@@ -181,7 +225,10 @@ async def _book_lacking(node: Host, partition: Partition, old: Journal, contents
     entries: dict[str, bytes] = {}
 
     async def read(key: str) -> None:
-        entries[key] = await old.read_entry(number, lacking[key])
+        try:
+            entries[key] = await old.read_entry(number, lacking[key])
+        except NotFound as error:  # Kestrel never deletes one.
+            raise Damaged(str(error)) from error
 
     await for_each(lacking, read, REQUESTS_AT_ONCE)
     job = decisions.book, number, outline(partition.timeline, 0, 0), books, entries

@@ -42,6 +42,8 @@ def read(store: FileStore, books: View, recorded: Set[str]) -> tuple[Digests, di
 def lacking(store: FileStore, books: View, recorded: Digests) -> Digests | None:
     """Those of the recorded entries that the books lack. None if these books have gone another way since."""
     own, _ = read(store, books, {*recorded.values()})
+    if recorded.items() <= own.items():  # The journal may be behind.
+        return {}
     # Pinned epochs don't depend on each other, and one may be pinned again.
     if books.advertiser != SHARED and not own.items() <= recorded.items():
         return None

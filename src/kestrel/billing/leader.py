@@ -321,6 +321,8 @@ class Clerk:
         raise contended(advertiser)
 
     async def _book(self, partition: Partition, booking: Booking) -> bool:
+        if booking.record and self._node.config.archive:
+            await holds.require_journal_read(self._node.view, partition.number, partition.lost_until)
         return booking.record is None or await book(self._node, partition, booking.record)
 
     async def _require_records(self, partition: Partition, advertiser: str, invoice: str) -> None:

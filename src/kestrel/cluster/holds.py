@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from kestrel.cluster import restore
 from kestrel.cluster.view import ClusterView
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Unavailable
 from kestrel.meta import codec
 
 KEY = "holds"
 RELEASE = "Once the senders have caught up, and all orders, rates and credits are back, run `kestrel cluster confirm`"
 _REMEMBERED = 4096
+_JOURNAL_READ = "journal-read/"
+"""For each partition, the `lost_until` of the last loss after which it has read its journal."""
 
 
 class Hold(Struct, frozen=True):
@@ -71,6 +73,27 @@ async def require_none(view: ClusterView, partition: int) -> None:
     for hold in _decode(value).held:
         if hold.partition == partition:
             raise Conflict(f"the invoices of partition {partition} are held: {hold.cause}. {RELEASE}")
+
+
+async def has_read_journal(view: ClusterView, partition: int, lost_until: int) -> bool:
+    """Whether the partition has taken back from its bucket what its last accepted loss took from its books."""
+    key, done = f"{_JOURNAL_READ}{partition}", b"%d" % lost_until
+    return not lost_until or view.documents.get(key) == done or (await view.read(key))[0] == done
+
+
+async def note_journal_read(view: ClusterView, partition: int, lost_until: int) -> None:
+    """So that later leaders need no bucket to change the books."""
+    _, revision = await view.read(key := f"{_JOURNAL_READ}{partition}")
+    await view.write(key, b"%d" % lost_until, revision)
+
+
+async def require_journal_read(view: ClusterView, partition: int, lost_until: int) -> None:
+    """Books that were changed before then could no longer take their lost entries back."""
+    if not await has_read_journal(view, partition, lost_until):
+        raise Unavailable(
+            f"partition {partition} has yet to take its lost rates and invoices back from the bucket; "
+            "try again, and see `kestrel status` if this lasts"
+        )
 
 
 def _decode(value: bytes | None) -> _Holds:

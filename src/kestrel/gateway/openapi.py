@@ -77,7 +77,7 @@ OPERATIONS = {
     "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
     "POST /v1/marks": Operation(
         "Ask whether the cluster still has the events that it acknowledged with these marks",
-        record(marks=array(choice("kept", "lost", "unknown"))),
+        record(marks=array(choice("kept", "lost", "foreign", "unknown"))),
         body=record(marks=array(TEXT)),
     ),
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),

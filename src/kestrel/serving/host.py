@@ -8,6 +8,7 @@ if TYPE_CHECKING:
     import asyncio
     from collections.abc import Coroutine
 
+    from kestrel.cluster.config import NodeConfig
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
     from kestrel.files.files import Files
@@ -49,6 +50,7 @@ class Asker(Protocol):
 
 class Host(Protocol):
     name: str
+    config: NodeConfig
     view: ClusterView
     network: Network
     leaders: Leaders
