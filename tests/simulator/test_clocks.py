@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from kestrel.log.logtime import HALTING, Doubt
 from kestrel.log.route import Plan
+from kestrel.partition.submit import Outcome
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator.disasters import kill_all, restart_on
 from tests.simulator.faults import DAY_MS
@@ -302,3 +303,41 @@ def test_real_downtime_ends_by_itself_under_a_backlog(speed, lives):
 @pytest.mark.parametrize("seed", [1002, 1007, 1012])
 def test_the_promises_hold_with_one_clock_a_month_wrong_from_the_start(seed):
     assert simulate(seed).oracle.seen["provisional"]
+
+
+async def unconfirmed(world, stripes):
+    """After three hours of downtime. Returns a function that offers an event of some age once, and gives its outcome."""
+    scene, _ = await spread_and_stopped(world, stripes)
+    world.start_ms += 3 * 3_600_000
+    restart_on(world, scene.number, {})
+    await soon(lambda: doubt(world, scene.number) is Doubt.UNCONFIRMED, 30)
+    log = scene.timeline.spread.stripes[0].number if stripes else scene.number
+
+    async def offer(age_ms):
+        (chunk,) = scene.sender._route([scene.event(f"aged{age_ms}", world.true_ms() - age_ms)])
+        result = await scene.sender._submit(replace(chunk, partition=log))
+        assert result.status == "done"
+        return result.outcomes[0] if result.outcomes else Outcome.SAVED
+
+    return offer
+
+
+@pytest.mark.parametrize("stripes", [0, 1])
+def test_a_misdated_event_does_not_block_the_sender_that_could_confirm_a_gap(stripes):
+    """Bug 1360. A sender that keeps its order would resend a refused event for ever."""
+
+    async def story(world):
+        offer = await unconfirmed(world, stripes)
+        assert [await offer(400 * DAY_MS), await offer(-400 * DAY_MS)] == [Outcome.TOO_OLD, Outcome.TOO_NEW]
+
+    simulate(SEED, story)
+
+
+def test_the_event_that_confirms_a_gap_is_saved_at_its_first_try():
+    """Bug 1361."""
+
+    async def story(world):
+        offer = await unconfirmed(world, 0)
+        assert [await offer(3_600_000), await offer(0)] == [Outcome.SAVED, Outcome.SAVED]
+
+    simulate(SEED, story)

@@ -29,7 +29,7 @@ from kestrel.cluster.secret_files import read_secrets
 from kestrel.control.status import LISTED, Status
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.keyring import fingerprint
-from kestrel.log.logtime import HALTING
+from kestrel.log.logtime import HALTING, Doubt
 from kestrel.log.route import COPIES
 from kestrel.meta import codec
 from kestrel.meta.store import MetaStore
@@ -277,6 +277,8 @@ def _await_ready(supervisor: Supervisor, gateways: list[_Gateway], token: str, f
             dated = not any(problem.what in HALTING for problem in status.problems)
             served = status.summary.partitions_available == status.summary.partitions
             if (not waiting or rejoined) and served and dated and _finish_upgrade(status, gateways[0], token):
+                if any(problem.what == Doubt.UNCONFIRMED for problem in status.problems):
+                    say(Doubt.UNCONFIRMED)  # It states no time itself, since it has the nodes' clock.
                 return True
             if explain:
                 _explain(status, gateways[0], folder)

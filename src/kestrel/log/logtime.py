@@ -61,7 +61,7 @@ class Doubt(StrEnum):
     )
     UNCONFIRMED = (
         "clocks: they show a long pause that no client has confirmed, so windows stay open and answers are marked "
-        "stale. Check the time on the nodes. If it is right, any new event or `kestrel` command confirms it"
+        "stale. Check the time on the nodes. If it is right, send a current event, or run `kestrel status`"
     )
     HOME_DOUBTS = "clocks: the partition doubts a long pause, so its stripes refuse events from after that"
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.counting.columns import Columns, select_rows
-from kestrel.log.logtime import HALTING, Dating
+from kestrel.log.logtime import HALTING, Dating, Doubt
 from kestrel.partition.submit import MOVED, Outcome, Part, Result
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.timeline.absences import HELD_ENTRIES, UNREAD_OBJECTS, Absence
@@ -95,7 +95,8 @@ def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
         near = (times >= each.start * MINUTE_MS) & (times < min(each.end, late[1]) * MINUTE_MS)
         outcomes[near] = Outcome.LOST_ARCHIVE if each.frozen else Outcome.REFUSED
         reason = reason if each.frozen else f"lost file: {each}"
-    if not doubt:
+    # While log time waits for a client, a refusal would block the very sender that could end the wait.
+    if doubt in (None, Doubt.UNCONFIRMED, Doubt.HOME_DOUBTS):
         outcomes[times < oldest] = Outcome.REFUSED if terms.floor_may_fall else Outcome.TOO_OLD
         # An event is only too new if it is so by every clock that might be right.
         outcomes[times > max(time, latest) + settings.ahead_ms] = Outcome.TOO_NEW

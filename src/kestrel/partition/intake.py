@@ -101,7 +101,12 @@ class Intake:
     ) -> Exemptions:
         """Writes all that is queued, or the first parts, one for each item of `screened`. Returns what it exempted."""
         clocks, self._credits.is_backlogged = leader.clocks(now), load.is_backlogged
-        time, senders = clocks.time, leader.replica.watch.listener
+        if senders := leader.replica.watch.listener:
+            for part in (each.part for each in self.queued if each.part.max_time > clocks.time):
+                for newest in _newest_of_runs(part, clocks.time, senders.horizon(now)):
+                    senders.hear(newest, now)
+            clocks = leader.clocks(now)  # These events may have confirmed a gap.
+        time = clocks.time
         group: _Group = []
         size = events = 0
         most_events = sys.maxsize if screened is None else CALL_EVENTS  # An entry is folded without a break.
@@ -117,9 +122,6 @@ class Intake:
             if not (are_all_own or self._owns([part])):
                 self.misrouted += 1
                 admitted = Admitted(b"", 0, np.full(part.count, Outcome.REFUSED, np.uint8), MISROUTED)
-            if senders and part.max_time > time:
-                for newest in _newest_of_runs(part, time, senders.horizon(now)):
-                    senders.hear(newest, now)
             if not admitted.written:
                 self.bytes -= part.size
                 self.answer(submission, admitted.result(None, 0, time))
