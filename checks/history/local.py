@@ -236,7 +236,8 @@ class Local:
         own = {"--name": name, "--machine": name, "--dir": self.folder / name, "--port": self._port + 10 * self.made}
         for flag, value in own.items():
             command[command.index(flag) + 1] = str(value)
-        node = Node(name, command, self.folder / "logs" / f"{name}.log", env=self.env)
+        env = self.env | {"KESTREL_TRIPWIRES": like.env.get("KESTREL_TRIPWIRES", "")}  # Its command may need them.
+        node = Node(name, command, self.folder / "logs" / f"{name}.log", env=env)
         self.made += 1
         self._give_machine(node).start()
         return node

@@ -86,6 +86,19 @@ def test_real_downtime_of_a_quiet_cluster_ends_with_the_first_client(start_clust
         assert not assert_the_future_is_open(cluster)["stale"]
 
 
+def test_up_next_morning_says_why_answers_are_stale_and_saves_the_first_event(start_cluster, tmp_path, monkeypatch):
+    (clock := Clock(tmp_path / "clock")).set(-12 * HOUR)
+    with monkeypatch.context() as before:
+        for name, value in clock.env.items():
+            before.setenv(name, value)
+        cluster = start_cluster("--partitions", "1")
+    save(cluster, [event("yesterday", time=this_minute() - 12 * HOUR)])
+    cluster.stop()
+    assert "no client has confirmed" in (cluster.start().dir / "logs/up.log").read_text()
+    assert [cluster.send([each]).status for each in (event("misdated", time=1000), event("today"))] == [422, 200]
+    wait_until(lambda: not assert_the_future_is_open(cluster)["stale"], "fresh answers")
+
+
 def test_clocks_that_another_partitions_senders_contradict_close_no_future_minute(start_cluster, tmp_path):
     cluster, start, done = start_cluster("--partitions", "3"), this_minute(), threading.Event()
     busy = next(name for name in map(str, range(99)) if partition_of(name, 3) not in (0, partition_of("a1", 3)))

@@ -225,7 +225,7 @@ def test_a_power_cut_that_tears_all_three_logs_ends_by_itself(start_cluster):
 
 def syncs_its_mark(cluster, node):
     marks = [file for file in psutil.Process(cluster.pid(node)).open_files() if file.path.endswith("log/synced")]
-    return all(file.flags & os.O_DSYNC for file in marks)
+    return bool(marks) and all(file.flags & os.O_DSYNC for file in marks)
 
 
 @pytest.mark.parametrize("other_disk", ["emptied", "zeroed"])

@@ -277,8 +277,7 @@ def _await_ready(supervisor: Supervisor, gateways: list[_Gateway], token: str, f
             dated = not any(problem.what in HALTING for problem in status.problems)
             served = status.summary.partitions_available == status.summary.partitions
             if (not waiting or rejoined) and served and dated and _finish_upgrade(status, gateways[0], token):
-                if any(problem.what == Doubt.UNCONFIRMED for problem in status.problems):
-                    say(Doubt.UNCONFIRMED)  # It states no time itself, since it has the nodes' clock.
+                _explain_stale_answers(status)
                 return True
             if explain:
                 _explain(status, gateways[0], folder)
@@ -296,6 +295,13 @@ def _finish_upgrade(status: Status, gateway: _Gateway, token: str) -> bool:
     if code == Conflict.status:
         say(json.loads(body)["detail"])
     return code == Conflict.status
+
+
+def _explain_stale_answers(status: Status) -> None:
+    """This command has the nodes' clock, so it can't confirm a long pause itself."""
+    words, _, _ = Doubt.UNCONFIRMED.partition("`")  # Status adds the folder to the command that follows.
+    if doubt := next((problem for problem in status.problems if problem.what.startswith(words)), None):
+        say(doubt.what)
 
 
 def _explain(status: Status, gateway: _Gateway, folder: Path) -> None:
