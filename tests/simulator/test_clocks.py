@@ -306,7 +306,7 @@ def test_the_promises_hold_with_one_clock_a_month_wrong_from_the_start(seed):
 
 
 async def unconfirmed(world, stripes):
-    """After three hours of downtime. Returns a function that offers an event of some age once, and gives its outcome."""
+    """After three hours of downtime. Returns a function that offers an event of some age, and gives its outcome."""
     scene, _ = await spread_and_stopped(world, stripes)
     world.start_ms += 3 * 3_600_000
     restart_on(world, scene.number, {})
