@@ -20,7 +20,7 @@ export const noEvents = () => ({
 
 /** A sum has six to nine places. */
 function billionthsOf(sum) {
-  const [whole, fraction] = sum.split(".");
+  const [whole, fraction = ""] = sum.split(".");
   return BigInt(whole + fraction.padEnd(9, "0"));
 }
 
