@@ -57,3 +57,24 @@ Leaders look on a common tick of 0.4 s, and all gateways share each look. A gate
 
 A credit is an entry of the books under its id, and an invoice lists the ones it took. So "once" needs no state beyond the invoices, whose compare-and-swap orders them. A bucket's journal has budgets
 and credits, and an invoice's id digests its overdelivery and the ids of its credits.
+
+## What it costs
+
+`python -m benchmarks.budgets --nodes 3 --seconds 30 --scale 0.1 --history 3e6 --no-replay --invoices`, and the same with `--without`. That is 40,000 events a second, a tenth of the
+standard load, but with all 12,000 advertisers, budgets on all 120,000 campaigns, and 3,000 ad servers on the stream. Each was run once, on a machine with a load average of about 90 on 32 cores.
+So the figures are rough, and the standard load itself has not been measured.
+
+| | Without | With budgets |
+|---|---|---|
+| From a click until `spent`, p50 / p99 / longest of 84,000 | | 458 / 786 / 941 ms |
+| Freshness, p50 / p99 | 93 / 153 ms | 105 / 210 ms |
+| Cores in all | 0.78 | 1.39 |
+| Of those, the nodes' loops and the `spend` workers | 0.63 and 0 | 1.06 and 0.15 |
+| Thirty days' invoices for 12,000 advertisers | 47 s, 109 CPU-s | 86 s, 197 CPU-s |
+
+The aim was a tenth more CPU at the standard load, and unchanged freshness. 0.6 of a core would miss that, and freshness was worse. The guess had been that the worker would cost most, but three quarters
+are on the nodes' loops. Those copy the open minutes for each look, and write the streams; which costs more was not profiled. Ten probes a second gave every look a change, so each reader got a message at every look,
+and heartbeats besides. Next to try: write the streams from the serving processes, as those of counts are, and leave out a heartbeat that follows a change.
+
+The invoices are the first, so only those with budgets read the sixty days before. The history was sparse. One advertiser with ten campaigns and traffic on all 90 days took 5.7 ms to draft, against
+0.8 ms. Billing a stretch in one pass had brought that down from 7.2 ms. A request costs about 9 ms besides.
