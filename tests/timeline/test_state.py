@@ -6,6 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from kestrel.counting.batches import unpacked_size
 from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
 from kestrel.fastpath.state import QUIET_BYTES, STEP_BYTES, STEP_EVENTS, State
@@ -54,6 +55,22 @@ def test_late_events_are_amended_as_soon_as_they_stop_coming():
     write(state, NOW + 2500)
     assert state.next_step().through == state.position and state.late_share == 1
     assert cut_over(state, NOW + 2500) and state.late_share == state.pending_events == 0
+
+
+@pytest.mark.parametrize("field", ["request", "user_agent"])
+@pytest.mark.parametrize("in_one_entry", [False, True])
+def test_a_few_large_late_events_weigh_by_their_bytes_beside_many_small_live_ones(monkeypatch, field, in_one_entry):
+    """Bug 1400. By their number they were nothing, so their backlog cut the credit of the live ones."""
+    monkeypatch.setattr("kestrel.fastpath.state.WEIGHED_FROM_BYTES", 0)
+    state = State(SETTINGS, None)
+    write(state, NOW)
+    assert cut_over(state, NOW)
+    state.fold, padding = Fold(SETTINGS), "x" * (60_000 if field == "request" else 500)
+    live = [traffic.event(id=f"e{number}", time=NOW, ip="10.0.0.1") for number in range(500)]
+    late = [traffic.event(id=f"l{n}", time=NOW - 60 * MINUTE_MS, ip="10.0.0.2", **{field: padding}) for n in range(20)]
+    for events in [live[:9] + late + live[9:]] if in_one_entry else [live, late]:
+        write(state, NOW + 1, traffic.rows_of(events), len(events), events=True)
+    assert state.late_share == unpacked_size(traffic.rows_of(late)) / state.unarchived_bytes
 
 
 def test_a_trickle_of_late_events_is_amended_in_batches_and_soon_after_it_ends():

@@ -27,6 +27,7 @@ SCHEMA = pa.schema(
 
 _TYPES = Text(b"impressionclick", np.array([0, 10, 15], np.int32), 0, 1, 2)
 _PLACES = {name: place for place, name in enumerate(TEXT_FIELDS)}
+_ROW_HEADER_BYTES = 22
 _CLICK = _native.names(Text(b"click", np.array([0, 5], np.int32), 0, 1, 1))
 
 
@@ -154,6 +155,13 @@ class Columns:
             self.exempt,
             self.types and self.types.take(records),
         )
+
+    def unpacked_size(self, records: NDArray[np.int64]) -> int:
+        """What these records add to their batches' `unpacked_size`. It decompresses nothing."""
+        extra, apart = self.apart or (self.text("extra"), ())
+        size = sum(text.size_of(records) for text in (*map(self.text, TEXT_FIELDS[:-1]), extra))
+        size += sum(int(each.lengths[np.isin(each.rows, records, kind="table")].sum()) for each in apart)
+        return size + _ROW_HEADER_BYTES * len(records)
 
     def built_in(self, among: Mask) -> Mask:
         """Those of the selected records that are impressions or clicks."""

@@ -52,6 +52,12 @@ class Text(NamedTuple):
         data, bounds, first, stride, values, codes = self
         return Text(data, bounds, first, stride, values, indexes if codes is None else codes.take(indexes))
 
+    def size_of(self, records: NDArray[np.int64]) -> int:
+        """The bytes of these records' values."""
+        values = records if self.codes is None else self.codes.take(records)
+        bounds, at = np.frombuffer(self.bounds, INT32), self.first + self.stride * values[values >= 0]
+        return int(np.add.reduce(bounds.take(at + 1) - bounds.take(at)))
+
     def without(self, absent: Mask) -> "Text":
         codes = np.arange(self.values, dtype=INT32) if self.codes is None else self.codes
         return self._replace(codes=np.where(absent, np.int32(-1), codes))

@@ -55,6 +55,8 @@ STEP_BYTES, STEP_EVENTS = 96 << 20, 750_000
 SPREAD_STEPS = 3
 """A spread partition that has fallen behind takes this many times as much. Its steps wait for their slowest part and
 for two rounds of copies, so it catches up only by taking fewer."""
+WEIGHED_FROM_BYTES = 2 * STEP_BYTES
+"""The size of late events matters only in a backlog. Below this one, they are taken to be of their entry's average."""
 STEP_EVERY_MS = 30_000
 OVERDUE_CLOSING_MS = 75_000
 """An idle partition leaves its step to the next closing, unless log time stands still for this long."""
@@ -82,6 +84,14 @@ class Mark(NamedTuple):
     time: int
     bytes: int
     events: int
+
+
+class _Late(NamedTuple):
+    """The late events of the entry that ends at a position."""
+
+    position: int
+    events: int
+    bytes: int
 
 
 class Bounds(NamedTuple):
@@ -177,9 +187,9 @@ class State:
         """Where one was last needed. A step is due, since replicas that restart from an older checkpoint need it."""
         self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
-        self._late: list[tuple[int, int]] = []
-        """(position, count) for the entries with late events that the slow path has yet to count."""
-        self._late_events = 0
+        self._late: list[_Late] = []
+        """The entries with late events that the slow path has yet to count."""
+        self._late_events = self._late_bytes = 0
         self._trickle: deque[int] = deque(maxlen=TRICKLE_ENTRIES)
         """The log times of the latest such entries, counted or not, as far back as they came in close succession."""
         self._prepared: _Prepared | None = None
@@ -272,8 +282,8 @@ class State:
 
     @property
     def late_share(self) -> float:
-        """Of the unarchived events."""
-        return self._late_events / max(1, self.unarchived_events)
+        """Of the unarchived bytes. An import's events may be a thousand times as large as the live ones."""
+        return self._late_bytes / max(1, self.unarchived_bytes)
 
     @property
     def closing_lag_ms(self) -> int:
@@ -386,7 +396,8 @@ class State:
         if own := rounds[low:high]:
             size, events = sum(each.size for each in own), sum(each.events for each in own)
             self._marks[-1] = mark._replace(bytes=mark.bytes + size, events=mark.events + events)
-            self._note_late(entry, sum(each.late for each in own))
+            late = sum(each.late for each in own)  # A round tells only how many they are.
+            self._note_late(entry, late, size * late // max(1, events))
 
     def _apply_record(self, entry: Entry) -> Record | None:
         timeline = self.timeline
@@ -411,7 +422,7 @@ class State:
                 self.feed.disputed = timeline.position
         elif record and not isinstance(record, _ROUTINE):
             if isinstance(record, Restore):
-                self.fold, self._late, self._late_events = None, [], 0
+                self.fold, self._late, self._late_events, self._late_bytes = None, [], 0, 0
                 self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
             elif isinstance(record, Enforce):
                 self._outdated_from = self.recount_start()
@@ -444,8 +455,9 @@ class State:
     def _forget_archived(self) -> None:
         timeline = self.timeline
         del self._marks[: bisect_left(self._marks, timeline.archived, key=lambda mark: mark.position)]
-        counted = bisect_right(self._late, timeline.archived, key=lambda late: late[0])
-        self._late_events -= sum(count for _, count in self._late[:counted])
+        counted = bisect_right(self._late, timeline.archived, key=lambda late: late.position)
+        self._late_events -= sum(late.events for late in self._late[:counted])
+        self._late_bytes -= sum(late.bytes for late in self._late[:counted])
         del self._late[:counted]
         del self._verdicts[: bisect_right(self._verdicts, timeline.archived, key=lambda entry: entry[0])]
         if self._fold:
@@ -542,7 +554,11 @@ class State:
         if not np.count_nonzero(pending):
             return None
         for entry, part in zip(entries, parts, strict=True):
-            self._note_late(entry, int(np.count_nonzero(pending[part] & LATE)))
+            if len(late := np.flatnonzero(pending[part] & LATE) + part.start):
+                size = unpacked_size(entry.payload) * len(late) // entry.count
+                if len(late) < entry.count and self.unarchived_bytes > WEIGHED_FROM_BYTES:
+                    size = columns.unpacked_size(late)
+                self._note_late(entry, len(late), size)
         return pending.astype(np.bool_) if self._may_owe_late_counts() else None
 
     def _may_owe_late_counts(self) -> bool:
@@ -560,13 +576,14 @@ class State:
         fold.counter.add(columns, schedule, np.logical_not(verdicts))
         return verdicts
 
-    def _note_late(self, entry: Entry, late: int) -> None:
+    def _note_late(self, entry: Entry, late: int, size: int) -> None:
         """A fold that catches up may meet entries that are noted already, and others between those."""
-        at = bisect_left(self._late, entry.last, key=lambda each: each[0])
-        is_new = entry.last > self.timeline.archived and (at == len(self._late) or self._late[at][0] != entry.last)
-        if late and is_new:
-            self._late.insert(at, (entry.last, late))
+        at = bisect_left(self._late, entry.last, key=lambda each: each.position)
+        is_noted = at < len(self._late) and self._late[at].position == entry.last
+        if late and entry.last > self.timeline.archived and not is_noted:
+            self._late.insert(at, _Late(entry.last, late, size))
             self._late_events += late
+            self._late_bytes += size
             if self._trickle and entry.time - self._trickle[-1] > TRICKLE_GAP_MS:
                 self._trickle.clear()
             self._trickle.append(entry.time)

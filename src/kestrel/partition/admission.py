@@ -18,7 +18,7 @@ UNGATHERED_BYTES = 128 * limits.MIB
 BACKLOGGED_AT = 0.4
 """Of the most unarchived log. It comes before the half at which everyone's late events are refused.
 
-Only events that came on time count towards it. Live events need credit too, and an import must not cost them theirs."""
+Only the bytes of events that came on time count towards it, since an import must not cost live events their credit."""
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 
