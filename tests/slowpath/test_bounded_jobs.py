@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,6 +11,7 @@ from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs import restating
 from kestrel.errors import JobKilled
+from kestrel.serving.files import read_files
 from kestrel.settings import DAY_MINUTES
 from kestrel.slowpath import compaction, comparing, replay
 from kestrel.timeline.records import BeginEpoch
@@ -50,6 +52,9 @@ def test_scattered_archives_of_large_events_are_sorted_within_the_bound(world, r
     world.settle()
     world.wait(5)
     world.settle()
+    first = compaction.compact(world.store, compaction.plan_compaction(world.timeline), scale)
+    assert len(first.added) < len(first.removed)  # Bug 1402: each archive became one for every period.
+    world.publish(first)
     compact_at(world, scale)
     assert not any(is_scattered(file, ARCHIVE_PERIOD) for file in world.files("archive"))
     assert sum(file.rows for file in world.files("archive")) == len(world.log)
@@ -113,3 +118,19 @@ async def test_an_audits_tasks_halve_and_no_minute_is_counted_twice(world, monke
     with contextlib.nullcontext() if fits else pytest.raises(JobKilled):
         await replay.run_in_tasks(Scales(), 0, world.timeline, (START, START + 40), run)
     assert done == list(range(START, START + 40 * fits))
+
+
+async def test_a_killed_job_is_reported_as_killed_although_its_files_were_merged_meanwhile(world):
+    """Bug 1401. It passed for a read of replaced files, and so was repeated unchanged."""
+
+    async def read(*_):
+        compact_at(world, 1)
+        raise JobKilled("the audit process ended")
+
+    for step in range(16):
+        world.send(event(str(step), MIDNIGHT))
+        world.step()
+    files, node = world.files("archive"), SimpleNamespace(workers=SimpleNamespace(read=read))
+    with pytest.raises(JobKilled):
+        await read_files(node, world, "audit", files, len)
+    assert files[0].name not in world.timeline.files

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from kestrel.errors import KestrelError, Unavailable
+from kestrel.errors import JobKilled, KestrelError, Unavailable
 from kestrel.serving.host import Host
 from kestrel.timeline.files import FileRef
 
@@ -31,6 +31,8 @@ async def read_files(
     """Jobs in the `compact` lane write, and so run to their end."""
     try:
         return await (node.workers.run if lane == "compact" else node.workers.read)(lane, job, *arguments)
+    except JobKilled:  # The caller may try a smaller job. A new snapshot would only repeat this one.
+        raise
     except Exception as error:
         if any(file.name not in partition.timeline.files for file in files):
             raise Superseded("the files were replaced while they were being read; try again") from error

@@ -46,6 +46,9 @@ SCATTERED_MINUTES = 2
 """Scattered files are sorted into their periods once there are that many, or one is about this old."""
 REWRITE_BYTES, REWRITE_ROWS = 128 * 1024 * 1024, 2**21
 """The most decoded records that are sorted at once."""
+SORTED_REWRITES = 16
+"""Scattered archives are sorted in up to this many rewrites, and the pieces of each period are joined. One rewrite may
+hold a single archive, so a job of one rewrite would multiply the files that every step has to search."""
 SPLICE_ROWS = 32_768
 """Archives that average this many records have good row groups already, and are joined without decoding them."""
 MINUTE_TOTALS_ROWS = 4_000_000
@@ -332,10 +335,9 @@ def _merge_archives(store: FileStore, job: Job, scale: float) -> tuple[list[File
     store.need(job.files)
     retained = Selection(Minutes(job.start, job.end))
     parts = {file: retained.parts(store, [file]) for file in job.files if file.kind == "archive"}
-    archives, fitting = list(parts), next(in_rewrites(parts, lambda file: parts[file], scale))
-    splices = not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives) and (
-        _have_good_groups(parts) or len(fitting) == 1 < len(archives)
-    )
+    archives, sorts = list(parts), any(is_scattered(file, ARCHIVE_PERIOD) for file in parts)
+    fitting = next(in_rewrites(parts, lambda file: parts[file], scale * (SORTED_REWRITES if sorts else 1)))
+    splices = not sorts and (_have_good_groups(parts) or len(fitting) == 1 < len(archives))
     stems = {file.stem for file in (archives if splices else fitting)}
     for file in (taken := [file for file in job.files if file.stem in stems]):
         store.verify(file)
@@ -348,6 +350,7 @@ def _merge_archives(store: FileStore, job: Job, scale: float) -> tuple[list[File
     for some in batches:
         rows, own = sum(part.group.rows for part in some), origin if len(batches) == 1 else None
         merged += rewrite_records(store, partition, map(retained.open, some), rows, job.salt, level, own)
+        store.need(merged)  # The collector deletes a file that nobody has touched for ten minutes.
     return taken, merged if len(batches) == 1 else _join_pieces(store, partition, merged, level, origin)
 
 
