@@ -1,4 +1,4 @@
-# Marks and restores, checked by a model that wrote none of the code (bugs 1380 to 1384)
+# Marks and restores, checked by a model that wrote none of the code (bugs 1380 to 1385)
 
 ## What was found
 
@@ -24,10 +24,14 @@ reading: that advertiser is named, and the partition's invoices are held.
 **1383. A journal's invoice could outlive its epoch's order.** `--recover-metadata --accept-loss` does that plainly: the invoice came back, the block didn't, and the next
 invoice was issued under epoch 1 without a word. A new order would also have taken the lost number, and been verified by the lost rules. Recovery now leaves out such pins, and names the epochs in
 a restore's notes or in a hold. Writing orders before invoices would not have helped, since this recovery reads no orders from the journal.
-Not covered: an order that takes the lost number before the journal has been read.
+My first fix only asked whether an order with that number exists. One that is given while the bucket is down passes that, so the rules are compared too.
 
 **1384. A drill could not restore while the original was changing rates.** The original replaces an advertiser's list of entries between the restore's listing and its reading,
 and both of two tries failed with "has no object". The restore now reads the newer one.
+
+**1385. An invoice that came back was adjusted against a log that had not caught up.** I met this while looking for false holds. Right after `trust-disks`, the lost block was still being
+replayed, and the next invoice charged 67.50 for clicks that had been blocked and invoiced as such. Events that senders had yet to resend would be credited in the same way. A partition whose journal has anything that its log
+lost now holds its invoices, as a restore does, and `kestrel cluster confirm` waits for the epochs whenever it releases a hold.
 
 ## The size of a mark stays
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 
+import pytest
 from botocore.exceptions import ClientError
 from msgspec.structs import replace
 
@@ -224,8 +225,12 @@ def test_a_partition_that_lost_its_disks_takes_its_rates_and_invoices_back_from_
     assert early.status == 503 and "from the bucket" in early.json()["detail"]
     s3.fault = Fault.NONE
     assert read(cluster, f"/v1/invoices/{sent['id']}").json() == sent
+    # Bug 1385: an invoice would now credit all of the first, since its events are still lost.
+    held = wait_until(lambda: (reply := cluster.post("/v1/invoices", SECOND)).status != 503 and reply)
+    assert held.status == 409 and "kestrel cluster confirm" in held.json()["detail"]
     wait_until(lambda: cluster.send(events).status == 202, "the partition to take events")
     save(cluster, events)
+    confirm(cluster)
     following = invoice(cluster, SECOND)
     assert (following["total"], following["adjustments"]) == ("25.00", [])
 
@@ -234,7 +239,8 @@ def test_a_partition_that_lost_its_disks_takes_its_rates_and_invoices_back_from_
     wait_until(lambda: set_price(cluster, "2") or True, "new rates")
 
 
-def test_a_recovery_takes_back_the_sound_books_and_holds_invoices_for_what_is_lost(start_cluster, s3: S3, tmp_path):
+@pytest.mark.parametrize("ordered", ["before the journal is read", "after it"])
+def test_a_recovery_takes_back_the_sound_books_and_holds_invoices_for_what_is_lost(start_cluster, s3: S3, ordered):
     """Bug 1383. The metadata and the disks lose an order, and the journal has an invoice that was counted under it."""
     cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--archive", s3.url)
     save(cluster, clicks("a", START, 100) + clicks("b", START + HOUR, 50))
@@ -253,14 +259,40 @@ def test_a_recovery_takes_back_the_sound_books_and_holds_invoices_for_what_is_lo
     for key in [key for key in s3.sizes() if "/entries/" in key and b"CHF" in s3.get(key)]:
         s3.put(key, b"damaged")
 
+    s3.fault = Fault.NONE if ordered == "after it" else Fault.THROTTLING
     cluster.start("--recover-metadata", "--accept-loss")
+    if ordered != "after it":  # Either way it takes the lost epoch's number.
+        cluster.post("/v1/epochs", {"rules": {"block_ips": ["10.0.0.1"]}, "replay_from": START})
+        reach(cluster, 2, "active")
+        s3.fault = Fault.NONE
     assert read(cluster, f"/v1/invoices/{sent['id']}").json() == sent
     held = wait_until(lambda: (reply := cluster.post("/v1/invoices", SECOND)).status != 503 and reply)
     assert held.status == 409 and all(each in held.json()["detail"] for each in ("are lost: 2.", "for unlucky."))
-    block(cluster, ["10.0.0.1"])  # It takes the lost epoch's number.
+    if ordered == "after it":
+        block(cluster, ["10.0.0.1"])
     confirm(cluster)
     following = invoice(cluster, SECOND)
     assert following["total"] == "62.50" and ok(cluster.post(f"/v1/invoices/{following['id']}/verify"))["ok"]
+
+
+def test_after_a_loss_confirming_waits_until_the_invoiced_epochs_are_active_again(start_cluster, s3: S3, tmp_path):
+    """Bug 1385. The next invoice would charge for the blocked clicks of the one that came back."""
+    cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--archive", s3.url)
+    save(cluster, clicks("a", START, 100) + clicks("b", START + HOUR, 50))
+    set_price(cluster, "0.5")
+    with cluster.standing_still():
+        shutil.copytree(cluster.dir, old := tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.sock"))
+    block(cluster, [FARM])
+    await_journal(s3, "books/", invoice(cluster)["id"])
+    cluster.cut_power(0, 1, 2)
+    for folder in map(cluster.node_dir, range(3)):
+        shutil.rmtree(folder)
+        shutil.copytree(old / folder.relative_to(cluster.dir), folder)
+    cluster.restart(0, 1, 2)
+    wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
+    (hold,) = wait_until(lambda: ok(cluster.post("/v1/confirm"))["released"], "the release")
+    following = invoice(cluster, SECOND)
+    assert (following["total"], following["adjustments"]) == ("2.50", []) and "are lost" not in hold["cause"]
 
 
 def test_a_restore_names_an_invoiced_epoch_whose_order_is_lost(start_cluster, s3: S3, tmp_path):

@@ -26,11 +26,13 @@ async def _confirm(node: Host, request: Request) -> Response:
             )
         await _require_orders_applied(node)
         await node.restore_lock.write(replace(restore, probation=None), revision)
+    elif await holds.read(node.view):
+        await _require_orders_applied(node)
     return json_response({"restore": bool(restore and restore.probation), "released": await holds.release(node.view)})
 
 
 async def _require_orders_applied(node: Host) -> None:
-    """Otherwise the first invoices would count under the backup's rules."""
+    """Otherwise the first invoices would count under the rules from before the loss."""
     due = [order for order in await all_orders(node.view, to_describe=True) if order.activated and not order.ended]
     for each in await describe(node, due):
         if each["state"] not in ("active", "cancelled", "paused"):

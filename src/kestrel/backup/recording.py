@@ -34,6 +34,7 @@ ORDERS_DUTY, BOOKS_DUTY = "recording orders in the bucket", "recording rates and
 EVERY_S = 0.2
 _RECORDED = (REVOKED, SHARED + changes.KEY, SHARED + orders.PREFIX)
 _ADVERTISERS_IN_ROUND = 32
+_TAKEN_BACK = "it has taken lost rates or invoices back from the bucket, and may still lack their events and epochs."
 
 
 async def _own_journal(node: Host, partition: Partition) -> Journal | None:
@@ -133,8 +134,9 @@ class BookRecorder:
             await partition.until(lambda: partition.timeline.position >= lost_until)
             # This only reads. New disks make a cluster look like a copy, so it doesn't ask whose the journal is.
             applied = await recover_books(node, partition, Journal(node.config.archive, node.view.cluster.id))
-            if cause := " ".join(shortcomings([applied])):
-                await holds.place(node.view, partition.number, f"journal until {lost_until}", cause.rstrip("."))
+            if applied.had_lost:
+                cause = " ".join((_TAKEN_BACK, *shortcomings([applied]))).rstrip(".")
+                await holds.place(node.view, partition.number, f"journal until {lost_until}", cause)
             await holds.note_journal_read(node.view, partition.number, lost_until)
             return True
         if not self._due(partition) or (own := await _own_journal(node, partition)) is None:

@@ -18,7 +18,8 @@ from kestrel.backup.work import for_each
 from kestrel.billing import decisions
 from kestrel.billing.books import EPOCH, SHARED, View
 from kestrel.billing.leader import ATTEMPTS, book, contended
-from kestrel.counting.epoch import StoredList
+from kestrel.billing.stored import decode
+from kestrel.counting.epoch import Epoch, StoredList
 from kestrel.epochs import orders
 from kestrel.errors import Damaged, NotFound
 from kestrel.files.slices import in_slices
@@ -77,6 +78,8 @@ class Applied(Struct, frozen=True):
     """The lists that the partition still lacks, by their names in the first partition."""
     unordered: list[int] = []
     """The epochs that the journal's invoices were counted under, and whose orders this cluster lacks."""
+    had_lost: bool = False
+    """The journal has changes of the books that the log had lost."""
 
 
 def shortcomings(applied: Sequence[Applied]) -> Iterator[str]:
@@ -192,9 +195,9 @@ async def recover_books(node: Host, partition: Partition, old: Journal, coming: 
         advertiser = f"the account {account}"
         try:
             contents = without_unordered(await old.read_latest(partition.number, account, versions[account][-1]))
-            advertiser = contents.advertiser
+            advertiser, attempt = contents.advertiser, partial(_book_lacking, node, partition, old, contents, unordered)
             for _ in range(ATTEMPTS):
-                if (done := await with_new_snapshots(partial(_book_lacking, node, partition, old, contents))) is None:
+                if (done := await with_new_snapshots(attempt)) is None:
                     raise Damaged("they don't continue this cluster's")
                 if done:
                     return
@@ -208,7 +211,7 @@ async def recover_books(node: Host, partition: Partition, old: Journal, coming: 
     shared = journal.account_of(SHARED)  # An invoice needs its pinned epochs, so those go first.
     await for_each([account for account in later if account == shared], recover, 1)
     await for_each([account for account in later if account != shared], recover, REQUESTS_AT_ONCE)
-    return Applied(bool(versions), diverged, unordered=unordered)
+    return Applied(bool(versions), diverged, unordered=unordered, had_lost=bool(later))
 
 
 def _is_ordered(node: Host, epoch: int) -> bool:
@@ -216,8 +219,18 @@ def _is_ordered(node: Host, epoch: int) -> bool:
     return order is not None and (order.activated or order.expired)
 
 
-async def _book_lacking(node: Host, partition: Partition, old: Journal, contents: Contents) -> bool | None:
-    """False if the books have changed meanwhile, and None if they have diverged."""
+def _is_another_order(node: Host, partition: int, pinned: Epoch) -> bool:
+    """An operator may have given a lost epoch's number to other rules while the bucket was down."""
+    if (order := orders.known(node.view, pinned.number)) is None or order.expired:
+        return False
+    own = order.epoch.in_partition(partition)
+    return (own.rules, own.lists, own.sums) != (pinned.rules, pinned.lists, pinned.sums)
+
+
+async def _book_lacking(
+    node: Host, partition: Partition, old: Journal, contents: Contents, unordered: list[int]
+) -> bool | None:
+    """False if the books have changed meanwhile, and None if they have diverged. It may add to `unordered`."""
     number, books = partition.number, View.of(partition.timeline, contents.advertiser)
     lacking = await read_files(node, partition, "books", books.volumes, decisions.lacking, books, contents.entries)
     if not lacking:
@@ -226,10 +239,16 @@ async def _book_lacking(node: Host, partition: Partition, old: Journal, contents
 
     async def read(key: str) -> None:
         try:
-            entries[key] = await old.read_entry(number, lacking[key])
+            value = await old.read_entry(number, lacking[key])
         except NotFound as error:  # Kestrel never deletes one.
             raise Damaged(str(error)) from error
+        if key.startswith(EPOCH) and _is_another_order(node, number, pinned := decode(value, Epoch)):
+            unordered.append(pinned.number)
+        else:
+            entries[key] = value
 
     await for_each(lacking, read, REQUESTS_AT_ONCE)
+    if not entries:
+        return True
     job = decisions.book, number, outline(partition.timeline, 0, 0), books, entries
     return await book(node, partition, await read_files(node, partition, "books", (), *job))

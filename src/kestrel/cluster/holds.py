@@ -40,6 +40,12 @@ def known(view: ClusterView) -> tuple[Hold, ...]:
     return _decode(view.documents.get(KEY)).held
 
 
+async def read(view: ClusterView) -> tuple[Hold, ...]:
+    """Linearizable."""
+    value, _ = await view.read(KEY)
+    return _decode(value).held
+
+
 async def place(view: ClusterView, partition: int, key: str, cause: str) -> None:
     """Changes nothing if that loss is held already, or has been released. Nodes below level 7 would ignore it."""
 
@@ -69,8 +75,7 @@ async def require_none(view: ClusterView, partition: int) -> None:
     """Raises unless the partition may issue invoices."""
     if restore.is_unconfirmed(view):
         raise Conflict(f"no invoice is issued, since {restore.UNCONFIRMED}. {RELEASE}")
-    value, _ = await view.read(KEY)
-    for hold in _decode(value).held:
+    for hold in await read(view):
         if hold.partition == partition:
             raise Conflict(f"the invoices of partition {partition} are held: {hold.cause}. {RELEASE}")
 
