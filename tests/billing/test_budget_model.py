@@ -52,8 +52,7 @@ class Client(Accountant):
     def budget(self, owner: str, kind: str, limit: str | None, start: int) -> None:
         named = {"budgets": {kind: limit}}
         self.edit({"from": start * MINUTE_MS} | ({"campaigns": {owner: named}} if owner else named))
-        if limit or any(self.limits.values()):
-            self.limits[owner, kind][start] = limit and Fraction(limit), self.zone
+        self.limits[owner, kind][start] = limit and Fraction(limit), self.zone
 
     def change_something(self, may_move: bool) -> None:
         draw, now = self.world.random, self.world.now // MINUTE_MS

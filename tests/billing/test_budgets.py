@@ -21,7 +21,7 @@ from kestrel.billing.stored import encode
 from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.timeline.records import Book
-from tests.billing.test_budget_model import Client
+from tests.billing.test_budget_model import Client, Pacer
 from tests.billing.test_dated_rates import FIRST, Shop
 from tests.billing.test_ledger import age
 from tests.billing.test_spend import zone_at_noon
@@ -72,6 +72,33 @@ def test_a_budget_that_is_not_reached_changes_no_amount(tmp_path: Path) -> None:
     shop = Budgeted(tmp_path, replace(USD, cpc="0.335", budgets=Budgets("5", "5")))
     shop.send(1, FIRST)
     assert shop.bill(FIRST, FIRST + 1) == ("0.34", [])
+
+
+def test_a_period_under_a_budget_of_zero_is_not_billed_what_earlier_ones_rounded_off(tmp_path: Path) -> None:
+    shop = Budgeted(tmp_path, replace(USD, cpc="0.334"))
+    shop.limit(FIRST, day="5")
+    shop.limit(FIRST + 3, day="0")
+    for minute in range(4):
+        shop.send(1, FIRST + minute)
+    assert [shop.bill(FIRST + n, FIRST + n + 1)[0] for n in range(4)] == ["0.33", "0.33", "0.33", "0.00"]
+
+
+def test_an_end_that_is_set_before_the_first_budget_ends_it(tmp_path: Path) -> None:
+    shop = Budgeted(tmp_path, USD)
+    shop.limit(FIRST + 1, total=None)
+    shop.limit(FIRST, total="1")
+    for minute in FIRST, FIRST + 1:
+        shop.send(10, minute)
+    assert shop.bill(FIRST, FIRST + 2)[0] == "5.00"
+
+
+def test_what_is_billed_today_is_in_the_present_currency(tmp_path: Path) -> None:
+    shop = Budgeted(tmp_path, Rates("JPY", cpc="100", budgets=Budgets(day="900")))
+    shop.set_rates(replace(USD, budgets=Budgets(day="9")), FIRST + 1)
+    for minute in FIRST, FIRST + 1:
+        shop.send(5, minute)
+    (pacer := Pacer(shop.world)).look()
+    assert pacer.spend()["a1", ""]["billed"] == pacer.report("a1")[""]["billed"] == "2.00"
 
 
 def test_each_change_adjusts_later_periods_under_its_own_cause(tmp_path: Path) -> None:

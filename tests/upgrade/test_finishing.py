@@ -39,6 +39,9 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     )
     assert "n1, n2, n3" in unfinished(cluster, 0) and "n1, n2, n3" in refusal(cluster)
     assert b"kestrel_upgrade_unfinished 1.0" in cluster.get("/metrics", node=0).body
+    for n in range(8):  # Most have a leader of the earlier release.
+        reply = cluster.request("PUT", f"/v1/advertisers/a{n}/rates", {"currency": "USD", "budgets": {"day": "1"}})
+        assert reply.status == 409 and b"finish-upgrade" in reply.body
 
     switch(cluster, 1, sys.executable)
     switch(cluster, 2, sys.executable)

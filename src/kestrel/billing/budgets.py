@@ -106,6 +106,9 @@ class Plan:
             self._index, self._terms = index, Terms(since, owners)
         return self._terms
 
+    def currency_since(self, minute: int) -> int:
+        return max((start for start in self._currency_starts if start <= minute), default=0)
+
     def _apply(self, owners: dict[str, Limits], start: int) -> None:
         for (owner, kind), (limit, zone, _) in self.settings.get(start, {}).items():
             old = owners.pop(owner, NO_LIMITS)
@@ -178,7 +181,7 @@ def revise_budgets(
     before: Plan | None, tariff: Tariff, orders: Sequence[Order], by: Author | None, now: int, floor: int, level: int
 ) -> dict[str, bytes]:
     """The entries that set these budgets. `tariff` has the prices of the same request."""
-    if not before and not any(text for order in orders for text in order.named.values()):
+    if not before and not any(text or order.is_dated for order in orders for text in order.named.values()):
         return {}
     levels.require(level, "a budget", 7)
     plan, entries = Plan(before.changes if before else [], tariff), {}
@@ -242,7 +245,7 @@ def _require_every_budget(before: Plan | None, plan: Plan, order: Order) -> None
 
 def _changes(plan: Plan, minute: int) -> bool:
     """Whether the currency changes there."""
-    return plan.at(minute).currency_since == minute
+    return plan.currency_since(minute) == minute
 
 
 def _check_currencies(plan: Plan) -> None:

@@ -172,7 +172,8 @@ def round_period(
             in_day = passed_on = max(ZERO, in_day - share.first_day[1])
         budgets = [(left[1], drift) for left, drift in ((share.day, in_day), (share.total, in_total)) if left]
         most = [(exact + left - drift).quantize(Decimal(1).scaleb(-digits), ROUND_FLOOR) for left, drift in budgets]
-        if share.overdelivery and all(left for left, _ in budgets):  # A spent budget is billed to its last minor unit.
+        # The period that spends a budget is billed to its last minor unit. One that the rule bills nothing stays free.
+        if share.overdelivery and (not exact or all(left for left, _ in budgets)):
             most.append(rounded(exact, digits))
         if (billed := max(ZERO, min([invoiced, *most]))) != invoiced:
             overdelivery[owner] = rounded(billed - invoiced, digits)

@@ -94,8 +94,14 @@ async def _write_rates(
             request.require_version(version, f"the rates of {advertiser}", is_done=if_done)  # The leader checks that.
             async with large if len(request.body) > limits.MIB else contextlib.nullcontext():
                 write = leader.SetRates(partition, advertiser, bytes(request.body), by, version, edits, if_done)
-                with contextlib.suppress(leader.BooksChanged):
+                try:
                     return relay.reply(node, await _write_once(node, write, repeat))
+                except leader.BooksChanged:
+                    pass
+                except Invalid as error:  # Only the leader decodes the body, and it may run the earlier release.
+                    if "unknown field `budgets`" in str(error):
+                        levels.require(node.view.level, "a budget", 7)
+                    raise
     raise leader.contended(advertiser)
 
 

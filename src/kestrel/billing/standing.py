@@ -79,14 +79,15 @@ def write_report(store: FileStore, job: Report) -> documents.Pieces:
         starts, opening = plan.stretches(first, end, [tariff.tz]), balances.resume(plan, spent, first)
         end = min([end, *(start for start in starts if start > now)])
         starts = [start for start in starts if start < end]
+        shown = max(today, plan.currency_since(now))
         # The first pass finds the stretches in which budgets ran out, and the second their minutes.
-        *_, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), today)
+        *_, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
         finer, ends = set(starts), dict(zip(starts, [*starts[1:], end], strict=True))
         for start in set(ran_out.values()) - {None}:
             finer.update(range(start or 0, min(ends[start or 0], now + 1)))
         starts = sorted(finer)
-        used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), today)
-        for each in (each for each in spent if each.start >= today):
+        used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
+        for each in (each for each in spent if each.start >= shown):
             add_shares(shares, each.shares)
         doubt_until = doubt(job.uncounted, job.incomplete, today, now)
         for owner, limits in sorted(plan.at(now).limits.items()):
@@ -113,15 +114,15 @@ def _costs(store: FileStore, job: Report, plan: Plan, starts: Sequence[int], end
 
 
 def _follow(
-    opening: Balances, plan: Plan, starts: Sequence[int], costs: Costs, today: int
+    opening: Balances, plan: Plan, starts: Sequence[int], costs: Costs, shown: int
 ) -> tuple[Balances, Shares, RanOut]:
-    """The closing balances, today's shares, and the stretches in which budgets ran out."""
+    """The closing balances, the shares from `shown` on, and the stretches in which budgets ran out."""
     used, shares = opening.copy(), Shares()
     ran_out: RanOut = dict.fromkeys(_spent(used, plan.at(starts[0]).limits))
     for start in starts:
         used.turn_to(start, terms := plan.at(start))
         ran_out = {key: ran_out.get(key, start) for key in _spent(used, terms.limits)}
-        used.bill(start, terms, costs.get(start, {}), shares if start >= today else {})
+        used.bill(start, terms, costs.get(start, {}), shares if start >= shown else {})
         ran_out |= {key: start for key in _spent(used, terms.limits) if key not in ran_out}
     return used, shares, ran_out
 

@@ -200,9 +200,9 @@ class Meter:
     def _apply_rule(self, number: int, costs: Costs, describes: bool) -> None:
         assert self._last is not None
         (books, plan, opening, account, today, numbers), now = self._watched[number], self._last.minute
-        used = opening.copy()
-        balances.bill(used, plan, {start: each for start, each in costs.items() if start < today})
-        shares = balances.bill(used, plan, {start: each for start, each in costs.items() if today <= start <= now})
+        used, first = opening.copy(), max(today, plan.currency_since(now))
+        balances.bill(used, plan, {start: each for start, each in costs.items() if start < first})
+        shares = balances.bill(used, plan, {start: each for start, each in costs.items() if first <= start <= now})
         used.turn_to(now, terms := plan.at(now))
         doubt = standing.doubt(self._last.uncounted, self._last.incomplete, today, now)
         for owner in self._closed[books.advertiser] - terms.limits.keys():
