@@ -1,25 +1,32 @@
 """A plugin that hands parallel workers the longest work first, so that they finish together. `scripts/test` loads it.
 
-A file goes to one worker whole, since its tests may share a cluster. See `journal/ci-time.md`.
+A file goes to one worker whole, since its tests may share a cluster.
+A long one that shares none is handed out test by test. See `journal/ci-time.md`.
 
 With `-m alone`, tests are handed out one by one, and no two workers share a core.
 """
 
 import gc
 import os
+import re
 from collections import defaultdict
+from functools import cache
+from pathlib import Path
 
 import pytest
 from xdist.scheduler import LoadFileScheduling
 
 from tests.cores import confine
 
-CORES_PER_WORKER = 2
-"""A test that starts a cluster keeps about so many busy."""
+ROOT = Path(__file__).parents[1]
+CORES_PER_WORKER = 1.6
+"""A test that starts a cluster keeps up to so many busy."""
+LONG_S = 150
 CORES_ALONE = 5
 """One for the nodes, three for a flood, and one for the client that is timed."""
 SECONDS = {
     "tests/node/test_failing_batches.py": 450,
+    "tests/simulator/test_upsets.py": 400,
     "tests/bucket/test_archive.py": 370,
     "tests/simulator/test_open_windows.py": 230,
     "tests/simulator/test_stripes.py": 230,
@@ -98,14 +105,19 @@ def runs_alone(config):
     return config.option.markexpr == "alone"
 
 
+@cache
+def is_split(file):
+    return SECONDS.get(file, 0) >= LONG_S and not re.search("scope=|shared_cluster", (ROOT / file).read_text("utf-8"))
+
+
 class Scheduler(LoadFileScheduling):
     def _split_scope(self, nodeid):
-        return nodeid if runs_alone(self.config) else file_of(nodeid)
+        return nodeid if runs_alone(self.config) or is_split(file_of(nodeid)) else file_of(nodeid)
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers(config):
-    workers = len(os.sched_getaffinity(0)) // (CORES_ALONE if runs_alone(config) else CORES_PER_WORKER)
+    workers = int(len(os.sched_getaffinity(0)) / (CORES_ALONE if runs_alone(config) else CORES_PER_WORKER))
     return workers if workers > 1 else 0
 
 
