@@ -89,7 +89,7 @@ the crowd. So a connection is closed only if over 4 MiB are left.
 
 - A window of 0.45 s for long bodies made leaders cut their credit, and a tenth of a light sender's requests failed.
 - A shorter memory of the CPU's load, to stop a spike sooner, made the window swing: 57% against 80% in the model.
-- Prompt refusals brought back the first cause of [bug 272](bug-272-dead-partition-raises-patience.md), since the client took any quick 429 for overload. It now looks at
+- Prompt refusals brought back the first cause of [bug 272](bugs/bug-272-dead-partition-raises-patience.md), since the client took any quick 429 for overload. It now looks at
   whether the request was held and refused whole.
 - Under TLS, a connection stayed in the senders' batch while its body was dropped. A record that was exactly one request was then carried out.
 

@@ -24,7 +24,7 @@ a row, sorted by time, and the partition reads only what it had up to that posit
 | Parquet | 99, 159, 146 | 146, 193, 141 | 168 to 214 | 170 to 185 |
 
 So the time is within the noise, and the loader takes about a seventh more CPU. A million rows that were all duplicates took 7.8 s, as their first import had.
-Numbering advertisers in Python took most of the first version's extra time, and Arrow now does it. `send` skipped the search at first, [which left the bug open](bugs-1300-to-1304-gaps-in-an-imports-checks.md).
+Numbering advertisers in Python took most of the first version's extra time, and Arrow now does it. `send` skipped the search at first, [which left the bug open](bugs/bug-1300-gaps-in-an-imports-checks.md).
 
 **Wrong guess.** That any difference should fail an import. The iPinYou log repeats 49 ids, one of them with another user. So another time or user fails
 only a row whose file lacks the original. Another campaign or amount always does. Addresses aren't compared, since an ingest token could then search for one.

@@ -22,4 +22,4 @@ That is the price of the fix: a disk that zeroed its mark may have zeroed its la
 ## The replaced script
 
 `test_a_zeroed_batch_is_not_given_up_although_nothing_else_remembers_it` fails in both its cases on nodes of 0.6.0, so it is as strict. It now also requires that a node has its mark open, since "all open marks are synced" was true of none.
-The old script still shows a loss if it puts back a mark that had been synced. That is [a disk that goes back whole](bug-012-disks-go-back-unwitnessed.md).
+The old script still shows a loss if it puts back a mark that had been synced. That is [a disk that goes back whole](bugs/bug-012-disks-go-back-unwitnessed.md).

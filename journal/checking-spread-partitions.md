@@ -25,13 +25,13 @@ All runs had `--etcd --spread`. Seeds 5 to 8 had 2 partitions and 1,000 events/s
 |---|---|---|
 | 4 | 3 | The check crashed: with `--spread`, `clock-of-leader` could have no node to choose. That is fixed. |
 | 4 again | 5 | **No verdict.** A sixth, probably `hang-rule`, did not end in time, and the run was stopped during its final reads. |
-| 5 | 14 | **Failed twice.** `disks-by-wait` took over 150 s. `lose-archive` met [bug 753](bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
+| 5 | 14 | **Failed twice.** `disks-by-wait` took over 150 s. `lose-archive` met [bug 753](bugs/bug-753-lost-archive-hides-a-spread-partitions-windows.md). |
 | 6 | 3 | **Failed.** `hang-rule` took over 150 s. The cluster did recover. |
 | 7, as the load fell to 40 and less | `lose-archive` and `hostile-parameters`, three times each | Passed, but with a check that overlooked bug 753. That change to the check is reverted. |
 | 8, likewise | `hang-rule` and `disks-by-wait`, twice each | Passed |
 | 5, for 1,700 s on `49b1ed3f` | 25 | **Failed,** at a load of about 100. Verifying an invoice took 29 s at idle priority, so the final reads never ended. Five advertisers were stale for 30 s in `crash-beside-dead`, and status showed bug 877. |
-| The same on `401647c6` | 45 | **Failed** only in its final reads, for [bug 865](bug-865-verifying-takes-minutes.md). So 19 of 24 logs were checked. |
-| The same on `21721d37` | Not counted | **Failed** at a load of 55, for [bug 902](bug-902-refilling-small-files-is-slow.md). |
+| The same on `401647c6` | 45 | **Failed** only in its final reads, for [bug 865](bugs/bug-865-verifying-takes-minutes.md). So 19 of 24 logs were checked. |
+| The same on `21721d37` | Not counted | **Failed** at a load of 55, for [bug 902](bugs/bug-902-refilling-small-files-is-slow.md). |
 | The same on `b104e562` | 42 | Passed, with 1.6 million events and all 24 logs. |
 
 ## The tests of real clusters

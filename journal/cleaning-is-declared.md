@@ -3,8 +3,8 @@
 ## The problem
 
 The API takes ids and names byte for byte, and loaders cleaned them. An event that came by both routes counted twice. Release 0.4.0
-asked the cluster which spelling it already had. That can't find an event that is yet to come ([305](bug-305-consume-cleans-unchecked.md)), let one
-stray event stop a feed ([355](bug-355-one-stray-spelling.md)), and was slow ([361](bug-361-consume-asks-for-each-advertiser.md)).
+asked the cluster which spelling it already had. That can't find an event that is yet to come ([305](bugs/bug-305-consume-cleans-unchecked.md)), let one
+stray event stop a feed ([355](bugs/bug-355-one-stray-spelling.md)), and was slow ([361](bugs/bug-361-consume-asks-for-each-advertiser.md)).
 
 ## Options
 

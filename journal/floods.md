@@ -1,6 +1,6 @@
 # Floods of connections and of reads
 
-**Problem.** The history check had failed its floods for four rounds ([bug 113](bug-113-late-refusals.md)), and in seed 209 a flood caused takeovers.
+**Problem.** The history check had failed its floods for four rounds ([bug 113](bugs/bug-113-late-refusals.md)), and in seed 209 a flood caused takeovers.
 Each round had added a control. This time every kind of late answer was traced first.
 
 A probe, which was not kept, sampled each process's stack, and logged every gap of its event loop with the CPU time, the wait for a core and the garbage collection in it.
@@ -178,6 +178,6 @@ No run lost an event or gave a wrong answer.
 | 11301 | Passed | **Failed:** one late refusal; likewise |
 | 238, five nodes | Passed | **Failed:** one late refusal; likewise |
 | 111 | **Failed:** 11 of a flood's 211 requests had no answer | **Failed:** refusals for 19 s after a flood of reads |
-| 11201 | **Failed** for [bug 857](bug-857-idle-campaigns-kept-spend-stale.md), and passed with its fix | Passed |
+| 11201 | **Failed** for [bug 857](bugs/bug-857-idle-campaigns-kept-spend-stale.md), and passed with its fix | Passed |
 
 All but 857 have the symptoms of bugs 112, 113 and 461, which stay open. They were not traced again.

@@ -18,4 +18,4 @@ Comparing the shapes of both commits, and reading their differences, showed more
 **What failed.** The rules that a home sends its stripes are a checkpoint too, and had the newest level. Only real mixed nodes showed that
 (`tests/upgrade/test_stripes.py`). Trimming a copy of a default made replicas' checkpoints differ, since msgspec omits defaults by identity.
 
-A model that wrote none of the code also found that `Reclaimed` needed level 6, so `trust-disks` couldn't recover such a home earlier ([620, since fixed](bug-620-recovery-needed-level-6.md)).
+A model that wrote none of the code also found that `Reclaimed` needed level 6, so `trust-disks` couldn't recover such a home earlier ([620, since fixed](bugs/bug-620-recovery-needed-level-6.md)).

@@ -4,7 +4,7 @@
 
 A made id hashes the file's first row, the row and its number. A sorted or edited file therefore counts again. Release 0.4.0
 compared each row with the log and guessed, from statistics, whether a similar row was new. A dozen bug files mend that guess, and
-[125](bug-125-made-ids-shift.md) and [314](bug-314-edit-at-the-edge-in-seconds.md) show cases that no rule can decide: two histories with
+[125](bugs/bug-125-made-ids-shift.md) and [314](bugs/bug-314-edit-at-the-edge-in-seconds.md) show cases that no rule can decide: two histories with
 different right counts leave the same file and the same log. It also needed an admin's token, and did not see imports on other machines.
 
 Only the user knows whether two files are one. So now the user names the source, and the cluster remembers its digest.
@@ -26,10 +26,10 @@ rows' hashes in 16 blocks. Sums can be merged as a file grows, and can leave out
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where the record lives | Partition 0's timeline. Takeovers, backups and `--recover-metadata` then need no code of their own. | etcd's watched keys are mirrored by every node, and its other keys are lost with it. A partition chosen by name can't compare a new source with all others in one step. |
-| Rows that the cluster would reject | The loader learns the admitted times and types, and rejects such rows itself. | Marking them after the cluster's answer. A rival import may have had the same row accepted a moment later, and mending it would then count it twice. [Bug 568](bug-568-row-rejected-by-its-partition.md) added this for an import without a rival. |
+| Rows that the cluster would reject | The loader learns the admitted times and types, and rejects such rows itself. | Marking them after the cluster's answer. A rival import may have had the same row accepted a moment later, and mending it would then count it twice. [Bug 568](bugs/bug-568-row-rejected-by-its-partition.md) added this for an import without a rival. |
 | A file that changes between record and send | It is read once, and its events wait in a compressed temporary file. | Reading it twice converts everything twice, and can stop half way. |
 | Other flags than the first time | Allowed if the taken rows' events stay the same, apart from the salt, `--set`, `--tz` and `--shift` | Refusing all. `--value` and `--clean` are how rejected rows are usually mended. |
-| What is always compared | Id, type, advertiser, campaign and time, and the Parquet columns that ids don't cover | Whole events. A fix like [364](bug-364-cloudfront-agent-encoded-twice.md), or a new Arrow that spells floats otherwise, would refuse every known source. They are compared only if flags differ. Ids alone would miss a header whose names were swapped. |
+| What is always compared | Id, type, advertiser, campaign and time, and the Parquet columns that ids don't cover | Whole events. A fix like [364](bugs/bug-364-cloudfront-agent-encoded-twice.md), or a new Arrow that spells floats otherwise, would refuse every known source. They are compared only if flags differ. Ids alone would miss a header whose names were swapped. |
 | Spans of 12,000 advertisers, 288 KB a source | 16 MiB in all. Past that, the oldest sources keep one span for all advertisers, which only refuses more. | A new kind of file. It would be exact, but needs rules for its loss. Try it if users meet the limit. |
 
 These were reasoned, and only the chosen ones were built.
@@ -72,7 +72,7 @@ paused twice. Of 105 imports, 42 were killed, 34 refused and 29 finished. Each o
 ## What it can't do
 
 - A copy under a new name and salt counts again, and so does a sorted copy in the same command as its original. The user has said that they differ.
-- Bugs [563](bug-563-source-grew-into-another.md) and [568](bug-568-row-rejected-by-its-partition.md) were once listed here as limits. Their files say what remains.
+- Bugs [563](bugs/bug-563-source-grew-into-another.md) and [568](bugs/bug-568-row-rejected-by-its-partition.md) were once listed here as limits. Their files say what remains.
 - Nothing lists or forgets a source on request.
 
 ## Lines of code

@@ -3,7 +3,7 @@
 Earlier outside checks tried the new parts a few at a time, and their scripts were not kept. [This one](../checks/release/README.md) runs them all together, and is in the
 repository. Its author wrote none of Kestrel, and built the model from the manual and from sample answers. It shares no code with the history check.
 
-No run lost a saved event, or gave a wrong count or amount. Four runs failed: two through mistakes of the checker, one for lack of substance, and one through [bug 457](bug-457-a-copy-forgets-its-place.md), an outage that is now fixed.
+No run lost a saved event, or gave a wrong count or amount. Four runs failed: two through mistakes of the checker, one for lack of substance, and one through [bug 457](bugs/bug-457-a-copy-forgets-its-place.md), an outage that is now fixed.
 The last one's repeat recovered, but failed too: three polls missed the 3 s of freshness.
 
 ## The promises

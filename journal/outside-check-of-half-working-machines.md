@@ -123,7 +123,7 @@ With `-p tests.spread`, the tests of billing, the feed, sums and breakdowns were
 |---|---|
 | 450: on a spread partition, a read of the raw log waited 60 s for a hung step, and only then met the hung `log` worker, for 60 s more. | Fixed in c5359a59, and checked again |
 | A node that was stopping could fail to write its last answers, since their poller was closed. | Fixed in 868c87db |
-| 451: in a flood of connections, with no node restarted and no disk harmed, one status said that too few replicas could vouch for a stripe. It advised putting a disk back, or else `trust-disks`. The stripe recovered by itself. | [Fixed](bug-451-status-doubts-a-sound-stripe.md) |
+| 451: in a flood of connections, with no node restarted and no disk harmed, one status said that too few replicas could vouch for a stripe. It advised putting a disk back, or else `trust-disks`. The stripe recovered by itself. | [Fixed](bugs/bug-451-status-doubts-a-sound-stripe.md) |
 
 ## Tests that were changed
 

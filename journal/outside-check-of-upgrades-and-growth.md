@@ -99,8 +99,8 @@ A dashboard test had once waited 200 s in `give_up_all_files`. Forty repeats of 
 | 2 | `trust-disks --all` trusted a home, and then failed on a stripe that had ended with it. | Fixed, and checked again |
 | 3 | Rows that were imported as a second source count again when the first source grows to hold them: 8 rows gave 12. | A stated limit |
 | 4 | The DuckDB recipe in `docs/changes.md` fails on the columns of an added type. | Fixed |
-| 5 | [A resize beside a lost archive makes open windows unreadable.](bug-387-resize-beside-a-lost-archive.md) | Fixed, and checked again |
-| 6 | [A spread partition's raw log waits for the slow path.](bug-388-raw-log-waits-for-a-step.md) | Still open while the stripes hold late events |
+| 5 | [A resize beside a lost archive makes open windows unreadable.](bugs/bug-387-resize-beside-a-lost-archive.md) | Fixed, and checked again |
+| 6 | [A spread partition's raw log waits for the slow path.](bugs/bug-388-raw-log-waits-for-a-step.md) | Still open while the stripes hold late events |
 | 7 | When a stripe has no quorum, reads say that the partition has no leader, and status advises checking the sound home. | Fixed: status names the stripe, and reads refer to status |
 
 ## Tests that were changed

@@ -65,7 +65,7 @@ All ran on four reserved cores of a busy machine, or on shared ones. No count wa
 
 ## Left to do
 
-[Bug 380](bug-380-spike-on-a-slow-core.md) is open.
+[Bug 380](bugs/bug-380-spike-on-a-slow-core.md) is open.
 
 1. Accept and refuse in one native pass. The limit on parsed requests, the early refusals in `http/arrivals.py` and the pacing of readers may then go.
 2. Four controls refuse long reads: `serving/admission.py`, `serving/throttle.py`, `serving/sharing.py` and the estimates in `workers/fair.py`, with 21 constants. A fixed number in flight for each

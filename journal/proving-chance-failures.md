@@ -9,11 +9,11 @@ Each experiment ran once, at a load average of 60 to 135 on 32 cores.
 | `node/test_main_job.py` | It stopped the step workers that existed. A new leader starts another. | A takeover by the node that led nothing failed it. | A file holds steps in every worker. |
 | `node/test_hanging_identities.py` | Its replay needs 5 s of CPU at idle priority, and gets only what other tests leave. | In a failure, two workers waited 133 and 121 s for a core. At ordinary priority the test took 29 s. | That file's replays run at ordinary priority. |
 | `control/test_live_changes.py`, twice under pauses | No replica moves for balance while one of its partition's nodes is on probation, which doubles with each failure. | Four pauses of 3.5 s failed it. With probation off, the replica came after 3.7 s. | None. It is the design, and the test has no pauses. |
-| The same, in a full run | [Bug 769](bug-769-slower-newcomer-got-no-work.md) | A newcomer with a slowed probe failed it without that fix, with the same empty logs. With the fix it passed. The speeds in the original run stay unknown. | None |
-| `bucket/test_archive.py`, the trickle | [Bug 840](bug-840-takeovers-put-off-uploads.md) | A unit test. The cluster's test was not provoked again. | The product |
+| The same, in a full run | [Bug 769](bugs/bug-769-slower-newcomer-got-no-work.md) | A newcomer with a slowed probe failed it without that fix, with the same empty logs. With the fix it passed. The speeds in the original run stay unknown. | None |
+| `bucket/test_archive.py`, the trickle | [Bug 840](bugs/bug-840-takeovers-put-off-uploads.md) | A unit test. The cluster's test was not provoked again. | The product |
 | `control/test_rotten_files.py`, twice at a simulated midnight | The simulation moved `time.time`, but not the dates of files. | Both fail at a simulated noon too, and pass across midnight if files get the same clock. | None |
 | `control/test_safe_to_go_on.py`, the stopped store | A wait first needs a new report from each node, and its 1 s could end before that. | A first look of 1 s failed it. | In that case the next obstacle must name the store. |
-| `storage/test_files.py`, emptied disks | [Bug 841](bug-841-closed-network-kept-serving.md) | Two of about 150 repeats failed before the fix, and none of 300 after. | The product |
+| `storage/test_files.py`, emptied disks | [Bug 841](bugs/bug-841-closed-network-kept-serving.md) | Two of about 150 repeats failed before the fix, and none of 300 after. | The product |
 | `node/test_lost_disks.py`, on spread partitions | A new coordinator takes 2.5 s to call a silent node down, and `trust-disks` was given 2 s. | Status showed the stripes as unknown for that long, in all three runs in which the coordinator died. | It waits for that verdict first. |
 | `control/test_safe_to_go_on.py`, one unavailable partition, on spread ones | A stripe of the other partition could lie on both stopped nodes. | Not provoked. The coordinator's log shows that placement. | Only the first partition is spread for it. |
 | `storage/test_starting_on_bad_disks.py`, on spread partitions | A restarted node can lead and give way before its gateway listens. | A gateway that starts 8 s late failed it, once other nodes answered the other requests. | It waits for a first answer, which must be 503. |

@@ -33,7 +33,7 @@ Nobody else has checked the last correction of bug 512, or the script that repla
 Three models each checked one area, and a fourth then read all the changes. None had written any of them. A verdict comes from reading, unless it names a run.
 
 **One change hid a bug.** After a failed run, `3e1c666f` made the history check expect no closing if a lost archive had open windows.
-The manual allows that only when a fold is rebuilt, and nothing had restarted. The change is undone, and the failure is [bug 753](bug-753-lost-archive-hides-a-spread-partitions-windows.md).
+The manual allows that only when a fold is rebuilt, and nothing had restarted. The change is undone, and the failure is [bug 753](bugs/bug-753-lost-archive-hides-a-spread-partitions-windows.md).
 
 ### Changes against chance failures
 
@@ -120,7 +120,7 @@ A model that wrote none of the changes read each one. No limit, load or seed was
 
 ## The simulated fleet's sender
 
-[Bug 956](bug-956-simulated-sender-keeps-its-series.md) gives each attempt in `tests/simulator/fleet/traffic.py` a new series, as a gateway's resend has. Limits, loads, seeds and assertions are the same.
+[Bug 956](bugs/bug-956-simulated-sender-keeps-its-series.md) gives each attempt in `tests/simulator/fleet/traffic.py` a new series, as a gateway's resend has. Limits, loads, seeds and assertions are the same.
 
 ## After `21721d37`
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A resize used to archive all that the old logs held before the new ones opened. To keep that pause short, the partition first *braked*: it refused events until its steps were short
-([bug 392](bug-392-resize-pauses-too-long.md)). On 24 machines that refused millions of events, also of partitions that kept up, and an overloaded partition took 10 to 50 s to spread.
+([bug 392](bugs/bug-392-resize-pauses-too-long.md)). On 24 machines that refused millions of events, also of partitions that kept up, and an overloaded partition took 10 to 50 s to spread.
 
 ## The choice
 
@@ -89,7 +89,7 @@ Apart from the counts that are given, none of these changes was timed by itself.
 
 ## What the checks found
 
-- With old eras that retire slowly, and stripes' disks that go back too, the simulator found [bug 402](bug-402-stripe-resumes-a-forgotten-step.md). Twelve other seeds of those 200 stopped failing once the oracle no longer
+- With old eras that retire slowly, and stripes' disks that go back too, the simulator found [bug 402](bugs/bug-402-stripe-resumes-a-forgotten-step.md). Twelve other seeds of those 200 stopped failing once the oracle no longer
   took archived events for lost, and the story ended the step under way. So only `tests/simulator/test_finished_parts.py` covers a stripe that loses events just after finishing its part.
 - A poll that only a replica had let pass could get an age from the leader, and so look confirmed. On a spread partition it then lacked saved events, though none from before its `as_of`.
 - The simulator's log accepted positions inside an entry, and the real one raises. That hid a wait without end after a loss in a retiring stripe. Reading the real log found it, and the simulator's now raises too.

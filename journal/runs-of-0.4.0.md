@@ -29,7 +29,7 @@ it empties; which of their jobs grew was not examined. Seeding the history ran a
 |---|---|---|
 | Simulator, 1,000 seeds | 460faa9 | Passed |
 | History check, default faults (seed 7741) and disasters (7742) | fa67582 | Passed |
-| History check with floods (11201, 11205, 11301) | Before 460faa9 | Two of three fail: [bug 113](bug-113-late-refusals.md) |
+| History check with floods (11201, 11205, 11301) | Before 460faa9 | Two of three fail: [bug 113](bugs/bug-113-late-refusals.md) |
 | The billing testers' rig, with faults and cuts, seed 14201 | 460faa9, then fa67582 | Failed for two periods, then passed |
 | The same with its model corrected, and more staged replays | a4c1b6c | Passed: 256 invoices, 23 cuts |
 | The exact testers' fuzzer with its model corrected, three seeds | About 253ce7e | No wrong count |
@@ -38,7 +38,7 @@ it empties; which of their jobs grew was not examined. Seeding the history ran a
 | Those of the clients and of operating, once each | af1e1eb | All 31 hold |
 
 Of the five that did not hold, those of bugs 12 and 25 still showed their bugs; 12's has held since. `k19_preview_and_spend` and `bad_inode_on_leader` were
-replaced by tests, and so was [bug 32's](bug-032-orders-kept-for-ever.md).
+replaced by tests, and so was [bug 32's](bugs/bug-032-orders-kept-for-ever.md).
 
 Both periods that the billing rig faulted lay under a staged replay that a cut of retention passed before it was activated. Kestrel
 gave the previewed credit, as bugs 48 and 231 ask, and the rig's model kept the old rules below the floor. The rig's timing varies, so its

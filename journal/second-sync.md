@@ -5,7 +5,7 @@
 After a power cut, a last batch that was acknowledged and then zeroed looked like one that was never written. A disk that lost it still vouched for the log.
 With the other copy zeroed too (bug 8), or on an empty disk (bug 1000), a saved event vanished, and status was healthy. A model that wrote none of the code found both.
 
-[Two earlier fixes](bug-008-damage-taken-for-a-torn-write.md) guessed from the bad bytes, and zeros passed both guesses. Only a record that becomes durable *after* the batch, and before its
+[Two earlier fixes](bugs/bug-008-damage-taken-for-a-torn-write.md) guessed from the bad bytes, and zeros passed both guesses. Only a record that becomes durable *after* the batch, and before its
 acknowledgement, can tell the two cases apart. A record in the same sync can't: a power cut may keep it and lose the batch, so a plain power cut would then need an operator.
 One more trip to the disk is therefore the floor.
 
@@ -83,7 +83,7 @@ So a slow disk does cost: about twice its time for a sync, where the experiment 
 - **"Running in turn is enough."** Those runs gave 105,000, 112,100 and 114,400 events per CPU-second before, and 99,500, 108,200 and 108,900 after, or 4 to 5% less each time. That was six times what the writer's thread could explain.
   Side by side, the difference fell to 0.5%. I don't know what the rest was. The host's waits differed a hundredfold between those runs, and three clusters shared one disk.
 - **"The benchmark's slow disk will show the cost."** It delayed only `fsync` and `fdatasync`, so a write with `O_DSYNC` would have been free. It now charges three operations for one.
-- **"Disks that forget their last write would forget the mark first,"** said the earlier entry. One that zeroes the mark is now damaged. Only one that puts back both the old mark and the old log passes, and that is [a disk that goes back](bug-012-disks-go-back-unwitnessed.md).
+- **"Disks that forget their last write would forget the mark first,"** said the earlier entry. One that zeroes the mark is now damaged. Only one that puts back both the old mark and the old log passes, and that is [a disk that goes back](bugs/bug-012-disks-go-back-unwitnessed.md).
 
 ## Tests
 

@@ -49,7 +49,7 @@ The check had to change: a surge now follows 30 s of calm, or it would seldom sp
 | 256, TLS, the final policy | 5 | 8 | 3 | 95 million | Passed |
 | 257, the same | 5 | 4 | 1 | | Passed |
 
-Floods ran in pairs at once, each with five nodes on a 4-core machine. None spread anything, so the differences are noise. Every failure was of `quick refusals` ([bug 113](bug-113-late-refusals.md)).
+Floods ran in pairs at once, each with five nodes on a 4-core machine. None spread anything, so the differences are noise. Every failure was of `quick refusals` ([bug 113](bugs/bug-113-late-refusals.md)).
 
 | Seed | Violations by default | With spreading off |
 |---|---|---|
@@ -121,6 +121,6 @@ Two more long runs were stopped: one had started late, and the other had got onl
 1. **A step computes and then copies,** so a log of 333,000 events/s keeps its steps 50 to 90% occupied. The policy sees only their CPU time, and acts once credit is cut. Overlapping the two, or counting the backlog, should mend the whale's slow runs.
 2. Repeat the frozen run, now that retiring stripes stay. Find out why its first rise was late and small; the partition had just changed leaders.
 3. A replica leaves a disk only when that is full. It should leave while there is time.
-4. A full leader on a slightly slower machine stays: [bug 401](bug-401-many-overloaded-partitions-spread-slowly.md).
+4. A full leader on a slightly slower machine stays: [bug 401](bugs/bug-401-many-overloaded-partitions-spread-slowly.md).
 5. A stripe's handover is slow under heavy load.
 6. A spread partition's own leader is 75% busy, and about 94% shortly before a replay's switch. Adding up the stripes' counts takes 11%, and socket writes 9%.

@@ -63,11 +63,11 @@ which takes whatever is idle, would forbid every spreading.
 
 It is now on. [Spreading by default](spreading-by-default.md) has the later changes to the weights and to the rules for room.
 
-The history check passed with seed 211: spreading by a fixed threshold, TLS, power cuts and 21 faults. Its first run had found [hung workers that were replaced in turn](bug-388-raw-log-waits-for-a-step.md).
+The history check passed with seed 211: spreading by a fixed threshold, TLS, power cuts and 21 faults. Its first run had found [hung workers that were replaced in turn](bugs/bug-388-raw-log-waits-for-a-step.md).
 Seed 213 passed with 16 disasters. On that evidence it was the default for an hour, which was too early: seed 209, with all faults, had failed in the floods, and we put that down to a starved machine.
 
-Beside a control, both failed, but the spread cluster did far worse: 16 takeovers against 5, 18 s without saving, and [wrong advice](bug-451-status-doubts-a-sound-stripe.md). On 24 machines, resizes also
-refused millions of events of partitions that were keeping up ([bug 401](bug-401-many-overloaded-partitions-spread-slowly.md)).
+Beside a control, both failed, but the spread cluster did far worse: 16 takeovers against 5, 18 s without saving, and [wrong advice](bugs/bug-451-status-doubts-a-sound-stripe.md). On 24 machines, resizes also
+refused millions of events of partitions that were keeping up ([bug 401](bugs/bug-401-many-overloaded-partitions-spread-slowly.md)).
 
 Those refusals ended with the brake. Since then, spreading by load has been a large gain wherever one log could not carry a partition. It has not been shown to be harmless elsewhere:
 on 24 machines it sometimes spreads a partition needlessly, and on six with one frozen, three of four runs were worse than the one without it. In two of those three, nothing had been spread before the freeze.

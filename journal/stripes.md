@@ -84,7 +84,7 @@ After counting stopped yielding:
 | 1.4 million on one log, spread by load | **A pause of 19 s.** Some events were given up after 10 s, and the rest had not quite caught up after 60 s. |
 
 The target for a pause is 3 s. In the last run the home was overloaded, and during the pause it still decoded every event in order to refuse it. That probably starved the step that ends the pause.
-Gateways now send impressions to the new stripes from `Drained` on, where they wait. [Bug 392](bug-392-resize-pauses-too-long.md) has the rest.
+Gateways now send impressions to the new stripes from `Drained` on, where they wait. [Bug 392](bugs/bug-392-resize-pauses-too-long.md) has the rest.
 
 With 15 nodes on one core each, 1.1 million events/s and half in one advertiser, three runs over 6 logs had a freshness p99 of 252 to 262 ms. Release 0.4.0 had 194 and 198 ms, and collapsed in its third run.
 Spreading cost 5.4 cores in the nodes against 4.2, and 1.8 GiB more memory.
@@ -111,14 +111,14 @@ Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 
 | `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
 | `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |
 
-Six tests once failed under `tests/spread.py`. [Bug 567](bug-567-spend-listed-a-vanished-campaign.md) traces each.
+Six tests once failed under `tests/spread.py`. [Bug 567](bugs/bug-567-spend-listed-a-vanished-campaign.md) traces each.
 
 ## Seeds
 
 | Flag | Seeds | Code | Result |
 |---|---|---|---|
 | `--spread` | 10000 to 10099 | `49a5efef` | Passed |
-| `--spread` | 11000 to 11124 | `c96644e3`, before it was rebased | One never settled: [bug 400](bug-400-suspended-leader-taken-for-stuck.md) |
+| `--spread` | 11000 to 11124 | `c96644e3`, before it was rebased | One never settled: [bug 400](bugs/bug-400-suspended-leader-taken-for-stuck.md) |
 | `--spread` | 12000 to 12199 | `c5359a59` | Passed |
 | `--going-back` | 0 to 44 | `582063f4` | Passed |
 | `--going-back` | 100 to 124 | `2e563ae9` | Passed |
@@ -130,7 +130,7 @@ Since [the step left the pause](resizing-without-a-step.md):
 | `--spread` | 500 to 699 | Drafts of `31eb26e6` | Passed |
 | `--spread` | 20000 to 20299 | `c9d8ddb7` | Passed |
 | `--spread` | 30000 to 30299 | Before `f4b695b4`, with eras that retire slowly | 30044 failed in the simulator's own lookup of a route. |
-| `--spread` | 40000 to 40274 | `dd87fd98` | 40098 raised in a part whose stripe's leader had stopped leading; that is fixed. 40066 found [bug 403](bug-403-invoice-waits-on-a-closed-replica.md), which is fixed too. |
+| `--spread` | 40000 to 40274 | `dd87fd98` | 40098 raised in a part whose stripe's leader had stopped leading; that is fixed. 40066 found [bug 403](bugs/bug-403-invoice-waits-on-a-closed-replica.md), which is fixed too. |
 | `--going-back` | 1000 to 1974 | The parent of `f4b695b4` | Passed |
 
 Before the release, 5,400 seeds ran with `--spread`, in batches of 200, each on the newest commit:
@@ -138,7 +138,7 @@ Before the release, 5,400 seeds ran with `--spread`, in batches of 200, each on 
 | Seeds | Code | Result |
 |---|---|---|
 | 20000 to 21199 | `4b221556` to `f2f1771d` | Passed |
-| 21200 to 21999 | `495dc7e8` to `5839ba70` | 21306, 21443, 21678, 21800 and 21966 met [a regression](bug-480-a-backlog-deposes-every-leader.md). 21734 found [bug 455](bug-455-a-new-term-drops-unreadable-entries.md), a loss. |
+| 21200 to 21999 | `495dc7e8` to `5839ba70` | 21306, 21443, 21678, 21800 and 21966 met [a regression](bugs/bug-480-a-backlog-deposes-every-leader.md). 21734 found [bug 455](bugs/bug-455-a-new-term-drops-unreadable-entries.md), a loss. |
 | 22000 to 22799 | `039d72e4` to `821b8d4d`, with the first fix | Passed |
 | 22800 to 25399 | `4eb9bfad` to `8f9f78b6`, with both | Passed |
 

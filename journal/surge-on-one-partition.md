@@ -50,6 +50,6 @@ takes two bodies at a time, outside the window. Others then lost no event in ten
 1. A backlog of archiving cuts credit, which refuses parts of mixed requests. It should start the limit on surges first.
 2. Under TLS, a crowd with bodies of 64 KB saved 189,000 events/s, or 75% of what a few senders did. Ending their connections after many refusals gave 229,000.
    But that run had cheaper handshakes, and a better search found a capacity of 331,000. [Later runs](floods.md#a-second-round) showed the gain, and the change is in.
-3. [Bug 380](bug-380-spike-on-a-slow-core.md) is open. On a busy machine refusals take about an eighth of the nodes' time, fresh memory a ninth, and steps up to a third. A window four times as large gained nothing.
+3. [Bug 380](bugs/bug-380-spike-on-a-slow-core.md) is open. On a busy machine refusals take about an eighth of the nodes' time, fresh memory a ninth, and steps up to a third. A window four times as large gained nothing.
 4. A 429 with lists can come after 1.0 to 1.5 s, when a request waits for admission and then for its other events.
 5. There are no fewer controls. The limit on parsed requests went, and this one came. It may be able to replace the leaders' credit.

@@ -31,7 +31,7 @@ None was a wrong answer. A replay is promised no speed, and yields to live work.
 The load now stays 10 s ahead of the run, until the upgrade is finished and an epoch is activated. After five more minutes it ends, and the run
 fails as before. So every crash of finishing meets the load, where only its beginning had to. It passed 6 of 6 runs on busy cores, in 181 to 223 s.
 
-The first restart waits until each advertiser has its first rates. Otherwise 0.4.0's own gateways could [set them twice](bug-453-rates-set-twice.md).
+The first restart waits until each advertiser has its first rates. Otherwise 0.4.0's own gateways could [set them twice](bugs/bug-453-rates-set-twice.md).
 Runs without an upgrade still set them under faults.
 
 ### The double click

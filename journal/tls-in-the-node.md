@@ -12,7 +12,7 @@ back with a handshake. The relays also searched raw HTTP for stamps and writes, 
 - **Readers.** A session can't move, so the node lends the serving process one end of a socket pair, and copies bytes (`http/relay.py`).
   The serving process puts a deadline before each write (`http/frames.py`), so the relay needn't parse them.
 - **Writes never pass the relay.** A connection that comes back to the node is taken out of it. So the node sees the client's own socket,
-  with its age and its close, which ended [bug 295](bug-295-write-behind-a-long-read.md).
+  with its age and its close, which ended [bug 295](bugs/bug-295-write-behind-a-long-read.md).
 - **Balancing** moves senders only after three seconds of difference, and under TLS at most 20 a second.
 
 ## Measurements

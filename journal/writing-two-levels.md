@@ -60,8 +60,8 @@ Its [one failure in CI](proving-chance-failures.md#the-upgrade-under-traffic) le
 
 | Suspect | Finding |
 |---|---|
-| [Bug 622](bug-622-trimming-dropped-old-fields.md) | It garbled replies to older nodes, could keep `cluster wait` from passing, and failed another test by chance. It was in the source from `7d23006b` to `644bb3be`, and the failure was recorded between the two, in `934ad0c9`. But six runs on a commit that had it passed. |
-| A bug of 0.4.0, such as [rates set twice](bug-453-rates-set-twice.md) | The test ran that release unpatched, through restarts. Not provoked. It no longer runs 0.4.0. |
+| [Bug 622](bugs/bug-622-trimming-dropped-old-fields.md) | It garbled replies to older nodes, could keep `cluster wait` from passing, and failed another test by chance. It was in the source from `7d23006b` to `644bb3be`, and the failure was recorded between the two, in `934ad0c9`. But six runs on a commit that had it passed. |
+| A bug of 0.4.0, such as [rates set twice](bugs/bug-453-rates-set-twice.md) | The test ran that release unpatched, through restarts. Not provoked. It no longer runs 0.4.0. |
 | A tripwire that no node reaches, so that the check waits for ever | By reading, all three nodes would have to be killed between a rename and the next line, at two different kills. Too unlikely. |
 | The check asks once for the 409 after going back, and once for each node's status | A gateway that takes 10 s would fail it. Not seen, so the check is unchanged. |
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 MANUAL = sorted((ROOT / "docs").glob("*.md"))
-PAGES = [*sorted(ROOT.glob("*.md")), *MANUAL, *sorted((ROOT / "journal").glob("*.md"))]
+PAGES = [*sorted(ROOT.glob("*.md")), *MANUAL, *sorted((ROOT / "journal").rglob("*.md"))]
 
 _FENCE = re.compile(r"^ *```(\w*)\n(.*?)^ *```", re.DOTALL | re.MULTILINE)
 

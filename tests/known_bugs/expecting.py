@@ -1,4 +1,4 @@
-"""Marks for tests of open bugs. Each test asserts the right behaviour, and its bug has a file in `journal/`.
+"""Marks for tests of open bugs. Each test asserts the right behaviour, and its bug has a file in `journal/bugs/`.
 
 Only `Broken` counts as the expected failure, so a set-up that fails is a real one. `pytest --runxfail` shows each
 bug's symptom. Once a bug is fixed, move its test among the others, with plain assertions and no mark.

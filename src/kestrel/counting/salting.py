@@ -2,7 +2,7 @@
 
 Old runs hold unsalted keys, and can't be converted. So the minutes from `LaterSalt.since` on are judged by salted keys,
 and earlier ones by unsalted keys. A record within the dedup window of that minute is remembered under both.
-See `journal/bug-130-ids-hashed-without-a-key.md`.
+See `journal/bugs/bug-130-ids-hashed-without-a-key.md`.
 """
 
 import numpy as np

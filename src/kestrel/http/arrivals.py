@@ -2,7 +2,7 @@
 
 In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
 a request that has waited too long gets a 429, which costs less. A read never does: its client would stay and ask again,
-and once parsed it is known. See `journal/bug-111-timeout-storm.md`.
+and once parsed it is known. See `journal/bugs/bug-111-timeout-storm.md`.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""How many events a second a log has lately taken. See `journal/bug-370-traffic-that-does-not-exist.md`."""
+"""How many events a second a log has lately taken. See `journal/bugs/bug-370-traffic-that-does-not-exist.md`."""
 
 from collections import deque
 from dataclasses import dataclass

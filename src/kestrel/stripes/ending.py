@@ -2,7 +2,7 @@
 
 A home that has lost records may have lost the steps that archived them. A node that still has such a log, as when its
 disk has gone back too, sends those events again. Each replica sends its own copy, and all but the first are duplicates.
-See `journal/bug-751-ended-stripes-on-trusted-disks.md`.
+See `journal/bugs/bug-751-ended-stripes-on-trusted-disks.md`.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """The stripes that outlive records of their home, once an operator has accepted the loss of those.
 
 They may have followed barriers and steps that the home has forgotten. So each is broken: it takes no more events, what
-it still holds is archived, and it is replaced. See `journal/bug-391-home-goes-back-before-a-resize.md`.
+it still holds is archived, and it is replaced. See `journal/bugs/bug-391-home-goes-back-before-a-resize.md`.
 """
 
 from __future__ import annotations
