@@ -84,6 +84,8 @@ had a live event refused without it, also not one of the importing advertiser. I
 
 ## Limits
 
+[A later test](large-imports-beside-live-events.md) found four bugs in this work.
+
 - A task has at least one minute, and a closing counts whole windows. Both grow with the campaigns and views of a minute, as the live counts do.
 - A preview holds about 500 bytes for each campaign that changes.
 - Nodes that share a control group each size their jobs by the whole of it.

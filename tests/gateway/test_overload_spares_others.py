@@ -30,6 +30,13 @@ def test_the_backlog_of_an_import_has_late_events_refused_and_cuts_nobodys_credi
     assert 0.5 <= load.level < 1 and not load.is_backlogged
 
 
+@pytest.mark.parametrize(("late_share", "refuses_all"), [(0.9, False), (0.1, True)])
+def test_windows_that_wait_behind_an_import_have_only_late_events_refused(late_share, refuses_all):
+    """Bug 1403."""
+    load = pressure(0, limits.UNARCHIVED_BYTES // 4, 2 * limits.CLOSING_LAG_MS, "", late_share=late_share)
+    assert load.level >= 0.5 and (load.level >= 1) == refuses_all and load.reason.startswith("closing:")
+
+
 def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_turns():
     state, entries, turns = State(Settings(), None), [], []
     rebuild, rows = Rebuild(state), rows_of([event(id=f"e{number}") for number in range(10)])

@@ -34,11 +34,14 @@ class Pressure(NamedTuple):
 def pressure(
     uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0, late_share: float = 0.0
 ) -> Pressure:
+    closing = closing_lag_ms / limits.CLOSING_LAG_MS
+    if late_share > 0.5:  # Windows wait behind an import, so refusing live events would close none sooner.
+        closing = min(closing, 0.5)
     highest = max(
         (uncommitted / limits.UNCOMMITTED_BYTES, "queue: the replicas are not keeping up"),
         (unarchived / limits.UNARCHIVED_BYTES, "backlog: archiving and amending are not keeping up"),
         (ungathered / UNGATHERED_BYTES, "gathering: the partition is not keeping up with one of its logs"),
-        (closing_lag_ms / limits.CLOSING_LAG_MS, "closing: windows are waiting to become exact"),
+        (closing, "closing: windows are waiting to become exact"),
         (float(bool(node_full)), node_full),
     )
     return Pressure(*highest, unarchived * (1 - late_share) > BACKLOGGED_AT * limits.UNARCHIVED_BYTES)
