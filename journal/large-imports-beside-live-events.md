@@ -39,6 +39,8 @@ A job now sorts up to 16 rewrites, and joins the pieces of each period without d
 
 **Wrong guess:** that this would make the import's time linear. Joined pieces keep their row groups, and a step probes the filter of each group whose minutes
 it touches. Rewriting the pieces would leave an eighth of the groups, for twice the compaction's CPU. That was not built.
+A run of a million had sent 850,000 after 1,169 s when this was written, **so its end is unknown.** Each 50,000 took 25 s at first, and 172 s at last.
+The largest node took 792 MiB of 1,280, nothing was killed, and none of 10,219 live requests was refused.
 
 ## Bug 1403: windows that waited behind an import had all events refused
 
@@ -57,7 +59,7 @@ reasoning, and was not run. A limit on late events by the time that their backlo
 |---|---|
 | 1.5 million clicks and 12,000 of 60 KB, a fifth sent twice. 6 steps, 12 compactions, 9 replay jobs and 13 audit jobs were killed. | Counts by campaign, the invoice, the preview, the credit, invoice checks and audits equalled the model's. 0 of 1,352 live requests were refused. |
 | 600,000 impressions and 20,000 of 60 KB, spread over three stripes, under 1,024 MiB. 30 jobs were killed. | The same. 0 of 390 were refused. |
-| All three nodes killed with 17 million late events in the backlog, under 1,024 MiB | The leader's fast path took 1.5 s, and the standby's 90 s, since it is paced. Steps went on. |
+| All three nodes killed with 17 million late events in the backlog, under 1,024 MiB | The leader's fast path took 1.5 s, and the standby's 90 s, since it is paced. All 40 million were counted, replayed with a view and audited. The largest node took 671 MiB. |
 | 12 million events in one minute, then a replay with a view and an audit, under 1,024 MiB | The largest node took 508 MiB. 0 of 1,138 were refused. |
 | 50,000 live events/s under 2,816 MiB. The step worker was killed six times. | Closed to exact took 0.24 s before, and 0.26 and 0.21 s after. The first of these windows was nearly empty. |
 
