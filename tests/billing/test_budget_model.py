@@ -188,6 +188,7 @@ def test_invoices_add_up_to_the_rule_and_never_to_more_than_a_budget(
     for client in clients:
         for gap in reversed(gaps(client, max(client.opened, world.timeline.floor if retention > 99 else 0))):
             bill_whole_days(client, *gap)
+            capped += check_invoices(client, truth)
         capped += check_invoices(client, truth)
     assert capped > 3
 

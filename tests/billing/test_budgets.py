@@ -5,6 +5,7 @@ import json
 import random
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -15,12 +16,15 @@ from msgspec.structs import replace
 
 from kestrel.billing import decisions, documents, drafting
 from kestrel.billing.books import Invoice, View, invoice_id
+from kestrel.billing.budgets import Plan
+from kestrel.billing.caps import Balances
 from kestrel.billing.credits import NewCredit
 from kestrel.billing.money import Budgets, CampaignRates, Rates
 from kestrel.billing.stored import encode
 from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.timeline.records import Book
+from kestrel.times import format_minute
 from tests.billing.test_budget_model import Client, Pacer
 from tests.billing.test_dated_rates import FIRST, Shop
 from tests.billing.test_ledger import age
@@ -81,6 +85,35 @@ def test_a_period_under_a_budget_of_zero_is_not_billed_what_earlier_ones_rounded
     for minute in range(4):
         shop.send(1, FIRST + minute)
     assert [shop.bill(FIRST + n, FIRST + n + 1)[0] for n in range(4)] == ["0.33", "0.33", "0.33", "0.00"]
+
+
+@pytest.mark.parametrize("kind", ["day", "total"])
+def test_what_was_rounded_off_before_a_budget_began_does_not_raise_it(tmp_path: Path, kind: str) -> None:
+    shop = Budgeted(tmp_path, replace(USD, cpc="0.334", campaigns={"tiny": CampaignRates(cpc="0.0001")}))
+    midnight = FIRST // DAY_MINUTES * DAY_MINUTES
+    shop.edit({"from": midnight * MINUTE_MS, "budgets": {kind: "1"}})
+    for campaign in "c1", "c2", "c3":
+        shop.send(1, midnight - 1, campaign=campaign)
+    shop.send(1, midnight, campaign="tiny")
+    shop.send(10, midnight + 1)
+    assert [shop.bill(midnight + a, midnight + b)[0] for a, b in ((-1, 1), (1, 2))] == ["0.99", "1.00"]
+
+
+def test_many_changes_and_many_budgets_take_linear_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    shop, calls = Budgeted(tmp_path, USD), Counter[str]()
+
+    def count(owner: type, name: str) -> None:
+        method = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *arguments: calls.update([name]) or method(*arguments))
+
+    count(Plan, "_apply")
+    count(Balances, "left")
+    shop.edit(*({"from": (START + 99 + n) * MINUTE_MS, "budgets": {"day": str(n)}} for n in range(200)))
+    shop.edit({"from": FIRST * MINUTE_MS, "campaigns": {f"c{n}": {"budgets": {"total": "1"}} for n in range(200)}})
+    assert calls["_apply"] < 1000
+    shop.send(3, FIRST + 7)
+    assert Pacer(shop.world).report("a1")["c1"]["budgets"]["total"]["spent_at"] == format_minute(FIRST + 7)
+    assert calls["left"] < 2000
 
 
 def test_an_end_that_is_set_before_the_first_budget_ends_it(tmp_path: Path) -> None:

@@ -184,16 +184,17 @@ def revise_budgets(
     if not before and not any(text or order.is_dated for order in orders for text in order.named.values()):
         return {}
     levels.require(level, "a budget", 7)
-    plan, entries = Plan(before.changes if before else [], tariff), {}
+    changes, entries = [*before.changes] if before else [], {}
+    stored = Plan(changes, tariff)  # Enough for `_changed`: of several orders, each has a date of its own.
     for order in sorted(orders, key=lambda order: order.start):
         revision = tariff.at(order.start)
-        _require_every_budget(before, plan, order)
-        if changed := [*_changed(plan, order)]:
+        _require_every_budget(before, changes, tariff, order)
+        if changed := [*_changed(stored, order)]:
             _require_whole_day(before, order, tariff.tz, now, floor)
-            number, currency = len(plan.changes) + 1, revision.rates.currency
-            change = BudgetChange(number, order.start, now, currency, tariff.tz, changed, by)
-            plan, entries[f"{BUDGETS_KEY}-{number}"] = Plan([*plan.changes, change], tariff), encode(change)
-    _check_currencies(plan)
+            number, currency = len(changes) + 1, revision.rates.currency
+            changes.append(BudgetChange(number, order.start, now, currency, tariff.tz, changed, by))
+            entries[f"{BUDGETS_KEY}-{number}"] = encode(changes[-1])
+    _check_currencies(plan := Plan(changes, tariff))
     if entries and sum(start >= floor for start in plan.settings) > limits.RATE_CHANGES + 1:
         raise Invalid(f"an advertiser's budgets may change {limits.RATE_CHANGES:,} times within retention, and no more")
     return entries if before or not entries else entries | {BUDGETS_KEY: encode(True)}
@@ -217,16 +218,16 @@ def _name(owner: str, kind: str) -> str:
     return f"the {'daily' if kind == 'day' else 'total'} budget" + (f" of campaign {owner!r}" if owner != OWN else "")
 
 
-def _require_every_budget(before: Plan | None, plan: Plan, order: Order) -> None:
+def _require_every_budget(before: Plan | None, changes: list[BudgetChange], tariff: Tariff, order: Order) -> None:
     """A budget of 100 dollars must neither become one of 100 yen, nor end unnoticed."""
-    tariff, start = plan.tariff, order.start
+    start = order.start
     currency, was = tariff.at(start).rates.currency, (before.tariff if before else tariff).at(start).rates.currency
     if before and was != currency and (not start or tariff.at(start - 1).rates.currency != currency):
-        holding = {**(plan.at(start - 1).limits if start else {}), **before.at(start).limits}
+        holding = {**(Plan(changes, tariff).at(start - 1).limits if start else {}), **before.at(start).limits}
     elif (
         start and (was := tariff.at(start - 1).rates.currency) != currency and not (before and _changes(before, start))
     ):
-        holding = {**plan.at(start - 1).limits}
+        holding = {**Plan(changes, tariff).at(start - 1).limits}
     else:
         return
     lacking = [

@@ -57,14 +57,23 @@ class Share(Struct, array_like=True, gc=False):
     day: Left | None = None
     total: Left | None = None
     first_day: Left | None = None
+    in_day: Decimal = ZERO
+    """How much of `billed` counts towards `day`."""
+    in_total: Decimal = ZERO
 
     def add(self, later: "Share") -> None:
         """`later` lies within one day."""
         self.billed = EXACT.add(self.billed, later.billed)
         self.overdelivery = EXACT.add(self.overdelivery, later.overdelivery)
+        self.in_day = EXACT.add(later.in_day, self.in_day if _is_same(self.day, later.day) else ZERO)
+        self.in_total = EXACT.add(later.in_total, self.in_total if _is_same(self.total, later.total) else ZERO)
         self.last, self.day, self.total = later.last, later.day, later.total
         if later.day and (self.first_day is None or self.first_day[0] == later.day[0]):
             self.first_day = later.day
+
+
+def _is_same(one: Left | None, other: Left | None) -> bool:
+    return one is not None and other is not None and one[0] == other[0]
 
 
 Shares = dict[str, Share]
@@ -129,14 +138,16 @@ class Balances(Struct, array_like=True):
                 began, amounts = days[zone]
                 if (day_left := daily - amounts.get(owner, ZERO)) < billed:
                     billed = day_left = max(ZERO, day_left)
-            share.total = share.day = None
+            last_day, last_total, share.day, share.total = share.day, share.total, None, None
             if total is not None:
                 used = kept[1] if (kept := totals.get(owner)) and kept[0] == since else ZERO
                 if (total_left := total - used) < billed:
                     billed = total_left = max(ZERO, total_left)
                 totals[owner], share.total = (since, used + billed), (since, total_left - billed)
+                share.in_total = share.in_total + billed if last_total and last_total[0] == since else billed
             if daily is not None:
                 share.day = began, day_left - billed
+                share.in_day = share.in_day + billed if last_day and last_day[0] == began else billed
                 if share.first_day is None or share.first_day[0] == began:
                     share.first_day = share.day
             for amounts in by_day:
@@ -177,7 +188,8 @@ def round_period(
             most.append(rounded(exact, digits))
         if (billed := max(ZERO, min([invoiced, *most]))) != invoiced:
             overdelivery[owner] = rounded(billed - invoiced, digits)
-        added[owner] = billed - exact + passed_on, billed - exact
+        # A budget gets back no more than the period used of it. The rest was rounded off before the budget began.
+        added[owner] = max(billed - exact + passed_on, -share.in_day), max(billed - exact, -share.in_total)
         return billed, exact
 
     with localcontext(EXACT):

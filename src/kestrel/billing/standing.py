@@ -118,15 +118,26 @@ def _follow(
 ) -> tuple[Balances, Shares, RanOut]:
     """The closing balances, the shares from `shown` on, and the stretches in which budgets ran out."""
     used, shares = opening.copy(), Shares()
-    ran_out: RanOut = dict.fromkeys(_spent(used, plan.at(starts[0]).limits))
+    limits = plan.at(starts[0]).limits
+    ran_out: RanOut = dict.fromkeys(_spent(used, limits, limits))
     for start in starts:
+        days = [began for began, _ in used.days.values()]
         used.turn_to(start, terms := plan.at(start))
-        ran_out = {key: ran_out.get(key, start) for key in _spent(used, terms.limits)}
-        used.bill(start, terms, costs.get(start, {}), shares if start >= shown else {})
-        ran_out |= {key: start for key in _spent(used, terms.limits) if key not in ran_out}
+        # Few owners have costs in any one minute, so all are looked at only when a limit changes.
+        if terms.limits is not limits:
+            limits = terms.limits
+            ran_out = {key: ran_out.get(key, start) for key in _spent(used, limits, limits)}
+        elif days != [began for began, _ in used.days.values()]:
+            daily = {owner for owner, index in ran_out if index == 0}
+            for key in {(owner, 0) for owner in daily}.difference(_spent(used, limits, daily)):
+                del ran_out[key]
+        if own := costs.get(start):
+            used.bill(start, terms, own, shares if start >= shown else {})
+            for key in _spent(used, limits, limits.keys() & {*own, OWN}):
+                ran_out.setdefault(key, start)
     return used, shares, ran_out
 
 
-def _spent(used: Balances, limits: Mapping[str, Limits]) -> list[tuple[str, int]]:
-    lefts = ((owner, index, left) for owner, own in limits.items() for index, left in enumerate(used.left(owner, own)))
+def _spent(used: Balances, limits: Mapping[str, Limits], owners: Iterable[str]) -> list[tuple[str, int]]:
+    lefts = ((owner, *each) for owner in owners for each in enumerate(used.left(owner, limits[owner])))
     return [(owner, index) for owner, index, left in lefts if left and not left[1]]
