@@ -73,7 +73,7 @@ So the figures are rough, and the standard load itself has not been measured.
 | Thirty days' invoices for 12,000 advertisers | 47 s, 109 CPU-s | 86 s, 197 CPU-s |
 
 The aim was a tenth more CPU at the standard load, and unchanged freshness. 0.6 of a core would miss that, and freshness was worse. The guess had been that the worker would cost most, but three quarters
-are on the nodes' loops. Those copy the open minutes for each look, and write the streams; which costs more was not profiled. Ten probes a second gave every look a change, so each reader got a message at every look,
+are on the nodes' loops. Those copy the open minutes for each look, and write the streams; [a later profile](bugs/bug-1430-edges-of-budgets.md#where-the-cpu-goes) shows that writing costs more. Ten probes a second gave every look a change, so each reader got a message at every look,
 and heartbeats besides. Next to try: write the streams from the serving processes, as those of counts are, and leave out a heartbeat that follows a change.
 
 The invoices are the first, so only those with budgets read the sixty days before. The history was sparse. One advertiser with ten campaigns and traffic on all 90 days took 5.7 ms to draft, against
