@@ -216,6 +216,23 @@ def test_an_archive_comes_back_from_a_merge_with_one_that_has_since_expired(tmp_
     assert ids(world, _search_for(world.timeline, [lost], [])) == ["b"]
 
 
+@pytest.mark.parametrize("left_behind", ["a later merge", "the inputs"])
+def test_an_expired_archives_records_never_make_up_a_lost_ones_number(tmp_path, left_behind):
+    world, expired = World(tmp_path / "files"), {"x": -150} | ({"y": -150} if left_behind == "a later merge" else {})
+    first, between, third, other = archives_of(world, {"a": -200}, expired, {"b": -20}, {"c": -20})
+    world.publish(rewrite := compact(world.store, compaction._with_indexes(world.timeline, [first, third])))
+    if left_behind == "a later merge":
+        merge_and_forget(world, [between, other])
+    else:
+        salvage(world.store, 0, 1, [first.name, between.name])
+    world.timeline.floor = MIDNIGHT - 100
+    del world.timeline.files[between.name]
+    search = _search_for(world.timeline, lost := rewrite.added[:1], [])
+    assert not ids(world, search)
+    merge_and_forget(world, lost)
+    assert ids(world, search) == ["b"]
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_any_chain_of_forgotten_merges_and_expiries_leaves_exactly_the_unexpired_records(tmp_path, seed):
     world, random, names = World(tmp_path / "files"), Random(seed), map(str, itertools.count())

@@ -56,6 +56,16 @@ class Search(Struct, frozen=True):
     def owed(self) -> int:
         return sum(file.rows for file in self.lost) - sum(file.rows for file in self.found)
 
+    @property
+    def is_countable(self) -> bool:
+        """Whether the right number of records proves that all are there.
+
+        A merged archive may span the positions of another that has expired and left the log. That one's records would
+        pass for its own.
+        """
+        has_expired = all(file.end <= self.start for file in self.lost)
+        return has_expired or not any(file.level and file.start < self.start for file in self.lost)
+
     def is_covered_by(self, finds: Sequence["Carved"]) -> bool:
         """Whether descendants hold all the lost records that have not expired. Once some have, no number tells."""
 
@@ -75,16 +85,17 @@ class Carved(Struct, frozen=True):
 
 
 def carve(store: FileStore, search: Search) -> Carved:
-    """New archives with the lost ones' records. It takes no record that they lacked, so the right number means all."""
+    """New archives with the lost ones' records. None, unless their number or their descendants prove them whole."""
     lost, candidates = search.lost, _candidates(store, search)
     parts = [part for part in candidates if _is_near(part, lost)]
     pieces, (descendants, inherited) = _find(store, search, parts, 0), _descendants(lost, candidates)
     carved = Carved(_rows_in(pieces), inherited=inherited)
+    is_whole = search.is_countable and carved.rows == search.owed
     if search.in_part:
         pieces = pieces if carved.rows <= search.owed else []
-    elif search.by_ancestry or (carved.rows != search.owed and search.is_covered_by([carved])):
+    elif search.by_ancestry or (not is_whole and search.is_covered_by([carved])):
         pieces = _find(store, search, [part for part in parts if part.path in descendants], search.start)
-    elif carved.rows != search.owed:
+    elif not is_whole:
         pieces = _unexpired(store, search, parts)
     partition, level, written = partition_of_file(lost[0].name), max(file.level for file in lost) + 1, list[FileRef]()
     for batch in in_rewrites(pieces, lambda piece: [piece[0]]):

@@ -160,7 +160,7 @@ class _Replacement:
         else:
             search = replace(self._search, in_part=True)
             names = [name for name, each in finds.items() if 0 < each.rows < search.owed]
-            if sum(finds[name].rows for name in names) < search.owed:
+            if not search.is_countable or sum(finds[name].rows for name in names) < search.owed:
                 return False
         key = frozenset(file.name for file in search.lost), search.by_ancestry, *((n, finds[n].rows) for n in names)
         if key in in_vain:
