@@ -33,6 +33,9 @@ and both of two tries failed with "has no object". The restore now reads the new
 replayed, and the next invoice charged 67.50 for clicks that had been blocked and invoiced as such. Events that senders had yet to resend would be credited in the same way. A partition whose journal has anything that its log
 lost now holds its invoices, as a restore does, and `kestrel cluster confirm` waits for the epochs whenever it releases a hold.
 
+**1386. That fix waited only for orders that had not ended.** The lost block's order had ended, and its test passed only because the replay was quick. On a spread partition
+in CI, the next invoice charged 70.00 for 2.50. Confirming now asks the partitions about every activated order.
+
 ## The size of a mark stays
 
 With 40 logs an answer has 886 bytes for 339. On paper, 3,000 senders with 20 requests a second each then get 33 MB/s more from the whole cluster, while 6 million events of 300 bytes

@@ -32,8 +32,11 @@ async def _confirm(node: Host, request: Request) -> Response:
 
 
 async def _require_orders_applied(node: Host) -> None:
-    """Otherwise the first invoices would count under the rules from before the loss."""
-    due = [order for order in await all_orders(node.view, to_describe=True) if order.activated and not order.ended]
+    """Otherwise the first invoices would count under the rules from before the loss.
+
+    An order that had ended counts too, since a partition that has gone back must carry it out again.
+    """
+    due = [order for order in await all_orders(node.view, to_describe=True) if order.activated and not order.expired]
     for each in await describe(node, due):
         if each["state"] not in ("active", "cancelled", "paused"):
             raise Unavailable(f"epoch {each['epoch']} is not yet active: {each['waiting'] or 'it is being replayed'}")
