@@ -185,6 +185,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Where ten nodes' memory goes](memory-of-steps.md)
 - [A budget of memory for views](memory-of-views.md)
 - [Jobs within a node's memory (bugs 1025, 1026, 1027)](jobs-within-memory.md)
+- [Large imports beside live events (bugs 1400 to 1403)](large-imports-beside-live-events.md)
 - [How long the commands take](command-times.md)
 
 ## Measurements

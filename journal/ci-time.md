@@ -28,3 +28,16 @@ These gains are worked out from the durations above. The whole run was not timed
 - **`--dist load` or `worksteal`.** Tests of one file share clusters, which each worker would start again.
 - **`--dist loadgroup`.** It can split one file, but appends the group to every other test's name.
 - **Durations from pytest's cache.** CI starts from a fresh clone, which has none.
+
+## With 7,950 tests
+
+The run had grown to 28 minutes. Beside other work, at a load average of 140, only two of 7,830 tests failed, and neither for lack of time. So the fear of
+more workers, above, was a wrong guess.
+
+| Change | What it saves |
+|---|---|
+| The spread tests run beside the others | Their 513 s |
+| 20 workers in place of 16, and long files without a shared cluster are handed out test by test | Not timed apart |
+| A new first seed for one planted bug | Its search ran alone for over six minutes at the end of a run. Any change to the simulator can outdate such a seed again. |
+
+One run then took 1,206 s, while other work kept about six cores busy: 94 s to install, 1,013 s for the main tests, and 98 s for those that need cores of their own.

@@ -39,7 +39,7 @@ A job now sorts up to 16 rewrites, and joins the pieces of each period without d
 
 **Wrong guess:** that this would make the import's time linear. Joined pieces keep their row groups, and a step probes the filter of each group whose minutes
 it touches. Rewriting the pieces would leave an eighth of the groups, for twice the compaction's CPU. That was not built.
-A run of a million had sent 850,000 after 1,169 s when this was written, **so its end is unknown.** Each 50,000 took 25 s at first, and 172 s at last.
+A run of a million had sent 850,000 after 1,169 s, and reported no more before its time limit, **so it never finished.** Each 50,000 took 25 s at first, and 172 s at last.
 The largest node took 792 MiB of 1,280, nothing was killed, and none of 10,219 live requests was refused.
 
 ## Bug 1403: windows that waited behind an import had all events refused
