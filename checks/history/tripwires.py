@@ -17,8 +17,8 @@ from kestrel.cli.main import main
 from kestrel.cluster import identity
 from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.view import ClusterView
-from kestrel.partition import partition as leading
-from kestrel.partition.partition import Partition
+from kestrel.partition import shard as leading
+from kestrel.partition.shard import Shard
 from kestrel.stripes import reporting
 from kestrel.timeline.records import Level
 from kestrel.timeline.timeline import EFFECTS
@@ -35,7 +35,7 @@ def subject(record: object) -> str:
 
 
 def install() -> None:
-    commit, write, propose = ClusterView.commit, identity.write_private, Partition.propose
+    commit, write, propose = ClusterView.commit, identity.write_private, Shard.propose
 
     async def committing(view, expect, values):
         if CLUSTER in values:
@@ -65,7 +65,7 @@ def install() -> None:
         trip(f"after committing {subject(record)}")
         return apply(timeline, record)
 
-    ClusterView.commit, identity.write_private, Partition.propose = committing, writing, proposing
+    ClusterView.commit, identity.write_private, Shard.propose = committing, writing, proposing
     reporting.append_unserved = partial(appending, reporting.append_unserved)
     leading.level_record = partial(raising, leading.level_record)
     EFFECTS.update({kind: partial(applying, apply) for kind, apply in EFFECTS.items()})

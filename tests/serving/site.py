@@ -47,7 +47,7 @@ class Site(Reader, Sessions):
         self.world, self.state, self.fold = world, world.state, world.fold
         self.view, self.files = SimpleNamespace(settings=world.settings, routes={}), SimpleNamespace(store=world.store)
         self.rounds = Rounds()
-        self.partitions: dict[int, Any] = {}
+        self.homes: dict[int, Any] = {}
         self.leaders = self.network = self.workers = self
         self.confirmations = self.fetches = 0
         self.frozen: set[str] = set()

@@ -31,7 +31,7 @@ class Leader:
     def __init__(self, world: World, before_job: Callable[[], None]) -> None:
         self.state, self.timeline, self.fold = world.state, world.timeline, world.fold
         self.files = SimpleNamespace(store=world.store)
-        self.workers, self.partitions = self, {0: self}
+        self.workers, self.homes = self, {0: self}
         self.jobs = 0
         self._before_job = before_job
 

@@ -59,7 +59,7 @@ def test_each_such_poll_is_answered_within_a_second(tmp_path, monkeypatch, cache
                 await asyncio.sleep(3)
                 raise Unavailable("there is no leader")
 
-            site.call, site.partitions = without_a_leader, {0: replica}
+            site.call, site.homes = without_a_leader, {0: replica}
             site.view.routes[0] = Route(0, (Voter("survivor"),))
             for _ in range(3):
                 began = time.monotonic()
@@ -89,7 +89,7 @@ def test_no_readers_cursor_holds_up_anothers(tmp_path, monkeypatch, lagging_s, c
                 await asyncio.sleep(min(delay_s, 3))
                 if delay_s > 3:
                     raise Unavailable("it is out of reach")
-                site.partitions = {0: replica}
+                site.homes = {0: replica}
                 return await site.handlers[type(message)](message)
 
             async def wait_for_stream(after):
@@ -116,7 +116,7 @@ def test_no_readers_cursor_holds_up_anothers(tmp_path, monkeypatch, lagging_s, c
 def test_a_replicas_answer_that_was_overtaken_ends_no_stream(tmp_path, monkeypatch):
     async def story():
         with running_site(tmp_path) as site:
-            site.partitions = {0: as_replica(site)}
+            site.homes = {0: as_replica(site)}
             late = await site.handlers[Fetch](fetch := Fetch(0, 0, True, partition=0, at_least=0))
             site.send("second")
             await site.open_stream()
@@ -133,7 +133,7 @@ def test_a_replicas_answer_that_was_overtaken_ends_no_stream(tmp_path, monkeypat
 def test_a_replica_answers_if_only_the_bulk_connection_to_the_leader_is_dead(tmp_path, monkeypatch):
     async def story():
         with running_site(tmp_path) as site:
-            call, site.partitions = site.call, {0: as_replica(site)}
+            call, site.homes = site.call, {0: as_replica(site)}
             site.view.routes[0] = Route(0, (Voter("other"),))
 
             async def half_cut(node, message, *arguments, bulk=False):

@@ -13,7 +13,7 @@ from kestrel.log.logtime import Watch
 from kestrel.log.messages import Ack
 from kestrel.log.replica import Replica
 from kestrel.log.route import Witness
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.tail import TailEvents
 from kestrel.timeline.records import Staged
@@ -72,7 +72,7 @@ def a_deposed_leader_answering_reads():
     async def unchecked(self):
         pass
 
-    return patch.object(Partition, "confirm", unchecked)
+    return patch.object(Home, "confirm", unchecked)
 
 
 def a_cutover_that_overlaps_the_next():

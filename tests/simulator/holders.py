@@ -7,7 +7,7 @@ It has not done so if the same process returns to that log.
 import contextlib
 from unittest.mock import patch
 
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.timeline.records import Cutover
 from tests.simulator.checking import Broken
 from tests.simulator.process import Background
@@ -27,7 +27,7 @@ class Copies:
 
 @contextlib.contextmanager
 def checked(world):
-    spread, swap_route, propose = Background.spread_or_delete, world.swap_route, Partition.propose
+    spread, swap_route, propose = Background.spread_or_delete, world.swap_route, Shard.propose
     unpublished = {}
 
     async def spreading(background, files, nodes, *rest):
@@ -51,6 +51,6 @@ def checked(world):
     with (
         patch.object(Background, "spread_or_delete", spreading),
         patch.object(world, "swap_route", swapping),
-        patch.object(Partition, "propose", proposing),
+        patch.object(Shard, "propose", proposing),
     ):
         yield

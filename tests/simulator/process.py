@@ -54,7 +54,7 @@ class Process:
         self.overload = Overload()
         self.place = ""
         self.replication = Replication(self)
-        self.partitions = self.replication.partitions
+        self.partitions, self.homes = self.replication.partitions, self.replication.homes
         self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)
         self.network.handle(Task, partial(run_task, self))
         shares.install(self)

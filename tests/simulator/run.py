@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from kestrel.counting.decode import partition_of
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.settings import Settings
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator import custom_rule, deferring, failing_calls, lasting_faults, lost_files, settings, stripes
@@ -55,7 +55,7 @@ def _monotonic():
 
 @contextlib.contextmanager
 def _surroundings():
-    names, apply = itertools.count(), Partition._apply_entry
+    names, apply = itertools.count(), Shard._apply_entry
 
     def observed(partition, *group):
         world, timeline = partition.node.world, partition.timeline
@@ -80,7 +80,7 @@ def _surroundings():
     logging.disable(logging.ERROR)
     try:
         with (
-            patch.object(Partition, "_apply_entry", observed),
+            patch.object(Shard, "_apply_entry", observed),
             patch("secrets.token_hex", lambda size: f"{next(names):0{2 * size}x}"),
             patch("time.time", lambda: 0.0),
             patch("kestrel.cluster.leaders.time", SimpleNamespace(monotonic=_monotonic)),

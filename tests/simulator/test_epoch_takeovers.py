@@ -13,7 +13,7 @@ from kestrel.archive.minutes import Minutes
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
 from kestrel.epochs.ordering import activate
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.raw import read_records
 from kestrel.slowpath.verdicts import History
@@ -29,7 +29,7 @@ DOWN_S = 4
 
 def failing_at(world, kind, how, failures):
     """Twice, just after such a record is proposed: so soon that it may or may not be committed."""
-    propose = Partition.propose
+    propose = Shard.propose
 
     def fail(process):
         if how == "crash":
@@ -48,7 +48,7 @@ def failing_at(world, kind, how, failures):
             world.later(world.random.choice([0, 0.002, 0.005, 0.05]), fail, partition.node)
         return await propose(partition, record)
 
-    return patch.object(Partition, "propose", proposing)
+    return patch.object(Shard, "propose", proposing)
 
 
 def arrived_during_recounts(world):

@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.partition.submit import Part, Submit
 from kestrel.timeline import records
 from tests.simulator import stripes
@@ -26,7 +26,7 @@ def offer(scene, partition, name):
 @pytest.mark.parametrize("resumes_early", [False, True], ids=["the leader waits", "the check at applying"])
 def test_no_event_is_acknowledged_behind_a_stripes_last_barrier(resumes_early):
     async def story(world):
-        scene, written, propose = SpreadScene(world), asyncio.Future(), Partition.propose
+        scene, written, propose = SpreadScene(world), asyncio.Future(), Shard.propose
 
         async def stalling(partition, record, *positions):
             if isinstance(record, records.Adopted) and not record.barrier.accepting and not written.done():
@@ -36,7 +36,7 @@ def test_no_event_is_acknowledged_behind_a_stripes_last_barrier(resumes_early):
 
         await scene.spread(1)
         await scene.send("a")
-        with patch.object(Partition, "propose", stalling):
+        with patch.object(Shard, "propose", stalling):
             stripes.wish(world, scene.number, 0)
             stripe = await written
         stripe._stop_serving()

@@ -12,7 +12,7 @@ from kestrel.cluster.layouts import Layout
 from kestrel.errors import Unavailable
 from kestrel.fastpath.state import State
 from kestrel.fastpath.stripe import StripeState
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.partition.resizing import Resizing
 from kestrel.partition.submit import Outcome
 from kestrel.stripes import tails
@@ -30,7 +30,7 @@ from tests.simulator.test_stripes import PATIENCE_S, SpreadScene
 
 class RetiringScene(SpreadScene):
     def without_steps(self):
-        return patch.object(Partition, "next_step", side_effect=Unavailable("no step may run"))
+        return patch.object(Home, "next_step", side_effect=Unavailable("no step may run"))
 
     async def wait_for(self, condition):
         async with asyncio.timeout(PATIENCE_S):

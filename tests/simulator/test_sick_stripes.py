@@ -8,7 +8,7 @@ import pytest
 from kestrel.counting import sandbox
 from kestrel.errors import Unavailable
 from kestrel.log.messages import Fitness
-from kestrel.partition.partition import STUCK_S, Partition
+from kestrel.partition.shard import STUCK_S, Shard
 from kestrel.stripes import reporting
 from tests.simulator import custom_rule
 from tests.simulator.loop import OWNER
@@ -76,7 +76,7 @@ def test_a_leader_that_none_relieves_suspends_the_rule_in_the_end():
         await send(scene, "a")
         await soon(has_gathered(world, 1))
         hung = sandbox._no_verdict(custom_rule.NAME, sandbox.Fault.HUNG)
-        with patch.object(custom_rule.Sandbox, "attempt", side_effect=hung), patch.object(Partition, "give_way"):
+        with patch.object(custom_rule.Sandbox, "attempt", side_effect=hung), patch.object(Shard, "give_way"):
             await send(scene, "b")
             await soon(has_gathered(world, 2), 70)
         assert scene.timeline.unjudged()
@@ -144,5 +144,5 @@ def test_a_receipt_stays_good_however_many_stripes_have_ended(monkeypatch):
 
 
 def test_a_stripe_tells_its_home_of_a_forgotten_step_also_if_no_loss_is_known():
-    with patch.object(Partition, "lost_until", 0):
+    with patch.object(Shard, "lost_until", 0):
         forget_a_step()

@@ -12,7 +12,9 @@ from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.log.messages import Fitness
-from kestrel.partition.partition import EARLY_S, Partition
+from kestrel.partition.home import Home
+from kestrel.partition.shard import Shard
+from kestrel.partition.stripe import EARLY_S, StripeShard
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
 from kestrel.stripes import gathering, recounting, reporting
@@ -101,7 +103,7 @@ def dropping_a_log_early():
 
 
 def reading_without_a_round():
-    return patch.object(Partition, "confirm", Partition.confirm_leadership)
+    return patch.object(Home, "confirm", Home.confirm_leadership)
 
 
 def an_as_of_that_ignores_the_stripes():
@@ -276,13 +278,13 @@ def gathering_past_a_barrier():
 
 
 def a_barrier_that_binds_only_once_it_is_applied():
-    return patch.object(Partition, "_adopting", property(lambda self: None, lambda self, value: None), create=True)
+    return patch.object(StripeShard, "_adopting", property(lambda self: None, lambda self, value: None), create=True)
 
 
 @pytest.mark.parametrize("bug", [None, gathering_past_a_barrier, a_barrier_that_binds_only_once_it_is_applied])
 def test_events_that_arrive_just_behind_a_stripes_copy_of_a_barrier_obey_it(bug):
     async def story(world):
-        scene, propose, sent = SpreadScene(world), Partition.propose, []
+        scene, propose, sent = SpreadScene(world), Shard.propose, []
 
         async def with_an_event_behind(partition, record, *positions):
             if isinstance(record, records.Adopted):
@@ -294,7 +296,7 @@ def test_events_that_arrive_just_behind_a_stripes_copy_of_a_barrier_obey_it(bug)
 
         await scene.spread(1)
         await scene.send("a")
-        with patch.object(Partition, "propose", with_an_event_behind):
+        with patch.object(Shard, "propose", with_an_event_behind):
             await scene.watch_until_exact()
             await scene.spread(0)
         outcomes = [each.reply.result().replies[0][1].outcomes for each in sent]

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from kestrel.errors import NotLeader
-from kestrel.partition.partition import Partition
+from kestrel.partition.stripe import StripeShard
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.stripes import warming
 from kestrel.timeline.stripes import Stripe
@@ -40,7 +40,7 @@ def test_a_gateway_that_accepts_a_lost_cursor_would_be_caught():
 
 def a_leader_that_resumes_before_applying_its_records():
     return patch.multiple(
-        Partition,
+        StripeShard,
         _may_serve=lambda self: self.state.position >= self.replica.route.start,
         _disown=lambda self, entry: self.intake.folded(entry, None, 0, 0),
     )

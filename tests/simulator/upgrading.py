@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 from kestrel import levels
 from kestrel.cluster import layouts
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from tests.simulator.oracle import Broken, require
 from tests.simulator.process import Network, View
 from tests.simulator.run import FAULTS_S, simulate
@@ -39,7 +39,7 @@ class UpgradingWorld(World):
 
 
 def simulate_upgrade(seed, level=levels.PREVIOUS, **options):
-    refresh, send, call, apply = View.refresh, Network.send, Network.call, Partition._apply_entry
+    refresh, send, call, apply = View.refresh, Network.send, Network.call, Shard._apply_entry
 
     def refreshing(view):
         refresh(view)
@@ -68,7 +68,7 @@ def simulate_upgrade(seed, level=levels.PREVIOUS, **options):
         patch("tests.simulator.run.World", partial(UpgradingWorld, level=level)),
         patch.object(View, "refresh", refreshing),
         patch.multiple(Network, send=vetting(send), call=vetting(call)),
-        patch.object(Partition, "_apply_entry", applying),
+        patch.object(Shard, "_apply_entry", applying),
     ):
         world = simulate(seed, **options)
     logs = {number for number in world.routes if not layouts.has_ended(world.documents, number)}

@@ -12,7 +12,7 @@ from kestrel.counting.decode import partition_of
 from kestrel.errors import Unavailable, Unreachable
 from kestrel.log import timing
 from kestrel.log.route import Plan
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.partition.submit import Outcome
 from kestrel.slowpath import duties
 from kestrel.timeline import records
@@ -101,7 +101,7 @@ class HarmlessUpsets(Upsets):
 def installed(world):
     """Also has a call over a cut link fail at once, as one without a connection does."""
     world.without_store, world.awaited_records = set(), {}
-    propose, call, ask, refresh = Partition.propose, Network.call, View._ask, View.refresh
+    propose, call, ask, refresh = Shard.propose, Network.call, View._ask, View.refresh
 
     async def proposing(partition, record, *positions):
         if written := world.awaited_records.pop(type(record), None):
@@ -124,7 +124,7 @@ def installed(world):
             refresh(view)
 
     with (
-        patch.object(Partition, "propose", proposing),
+        patch.object(Shard, "propose", proposing),
         patch.object(Network, "call", calling),
         patch.multiple(View, _ask=asking, refresh=refreshing),
         holders.checked(world),

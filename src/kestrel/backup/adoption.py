@@ -21,7 +21,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 POSITIONS_PER_S = 2**22
 """More than a partition can use. A restore skips to this rate's position, which no earlier history can have reached."""
@@ -59,7 +59,7 @@ def install(node: Host) -> None:
     node.network.handle(Adopt, partial(_adopt, node))
 
 
-def _is_blank(partition: Partition) -> bool:
+def _is_blank(partition: Home) -> bool:
     timeline = partition.timeline
     archived = any(file.kind != "incoming" for file in timeline.files.values())
     unarchived = partition.state.unarchived_events or partition.intake.bytes
@@ -132,7 +132,7 @@ async def _adopt(node: Host, request: Adopt) -> bool:
     return True
 
 
-async def _read_uploaded(node: Host, partition: Partition, name: str) -> bytes:
+async def _read_uploaded(node: Host, partition: Home, name: str) -> bytes:
     ref = partition.timeline.files.get(name)
     if ref is None:
         raise Conflict(f"partition {partition.number} has not been sent {name}; run `kestrel restore` again")

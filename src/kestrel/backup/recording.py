@@ -28,7 +28,7 @@ from kestrel.serving.files import read_files
 from kestrel.storage.bucket import BucketTrouble
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 ORDERS_DUTY, BOOKS_DUTY = "recording orders in the bucket", "recording rates and invoices in the bucket"
 EVERY_S = 0.2
@@ -37,7 +37,7 @@ _ADVERTISERS_IN_ROUND = 32
 _TAKEN_BACK = "it has taken lost rates or invoices back from the bucket, and may still lack their events and epochs."
 
 
-async def _own_journal(node: Host, partition: Partition) -> Journal | None:
+async def _own_journal(node: Host, partition: Home) -> Journal | None:
     """None for a copy of a cluster's folders, whose orders are not the original's."""
     replicator = node.files.replicators.get(partition.number)
     if replicator is None or node.closed or (ownership := replicator.ownerships[0]).is_refused:
@@ -58,7 +58,7 @@ class OrderRecorder:
         self._named: dict[str, set[str]] = {}
         """By key, the objects of the lists that each order names."""
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         view = node.view
         if view.items == self._seen and view.cluster.retired == self._retired:
             return False
@@ -77,7 +77,7 @@ class OrderRecorder:
         self._seen, self._retired = items, retired
         return False
 
-    async def _record(self, node: Host, partition: Partition, own: Journal, new: dict[str, bytes]) -> None:
+    async def _record(self, node: Host, partition: Home, own: Journal, new: dict[str, bytes]) -> None:
         if self._objects is None:
             documents, self._lists = await own.documents(), await own.lists()
             self._objects = {}
@@ -105,7 +105,7 @@ class OrderRecorder:
         await own.bucket.delete([*unnamed])
         self._lists -= unnamed
 
-    async def _write_list(self, node: Host, partition: Partition, own: Journal, stored: StoredList) -> None:
+    async def _write_list(self, node: Host, partition: Home, own: Journal, stored: StoredList) -> None:
         target = journal.list_object(stored)
         if target.name in self._lists or not partition.timeline.holds([stored.name]):
             return
@@ -129,7 +129,7 @@ class BookRecorder:
         self._recorded: dict[str, int] = {}
         """By advertiser, the version that the journal is known to have."""
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         if not await holds.has_read_journal(node.view, partition.number, lost_until := partition.lost_until):
             await partition.until(lambda: partition.timeline.position >= lost_until)
             # This only reads. New disks make a cluster look like a copy, so it doesn't ask whose the journal is.
@@ -165,16 +165,14 @@ class BookRecorder:
             raise errors[0]
         return bool(due)
 
-    def _due(self, partition: Partition) -> list[str]:
+    def _due(self, partition: Home) -> list[str]:
         """The latest changes first, since a backup probably has the others."""
         books = partition.timeline.books
         due = (name for name, each in books.items() if each.version != self._recorded.get(name))
         return sorted(due, key=lambda name: (name != SHARED_BOOKS, -books[name].version))
 
 
-async def _record_books(
-    node: Host, partition: Partition, own: Journal, books: View, versions: dict[str, list[int]]
-) -> None:
+async def _record_books(node: Host, partition: Home, own: Journal, books: View, versions: dict[str, list[int]]) -> None:
     number, account = partition.number, journal.account_of(books.advertiser)
     earlier = [each for each in versions.get(account, ()) if each < books.version]
     recorded = {*(await own.read_contents(number, account, earlier[-1])).entries.values()} if earlier else set()

@@ -32,7 +32,7 @@ from kestrel.timeline.records import Lists
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 log = logging.getLogger(__name__)
 
@@ -170,7 +170,7 @@ async def _apply(node: Host, request: ApplyJournal) -> Applied:
     )
 
 
-async def _recover_list(node: Host, partition: Partition, old: Journal, stored: StoredList) -> None:
+async def _recover_list(node: Host, partition: Home, old: Journal, stored: StoredList) -> None:
     file, source, offset = file_of(stored.in_partition(partition.number)), journal.list_object(stored), 0
     while offset < file.size:
         chunk = await old.bucket.read(source, offset, min(PART_BYTES, file.size - offset))
@@ -179,7 +179,7 @@ async def _recover_list(node: Host, partition: Partition, old: Journal, stored: 
     await partition.propose(Lists(await node.files.spread([file], partition.replica.route.nodes)))
 
 
-async def recover_books(node: Host, partition: Partition, old: Journal, coming: Collection[int] = ()) -> Applied:
+async def recover_books(node: Host, partition: Home, old: Journal, coming: Collection[int] = ()) -> Applied:
     """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
     versions, diverged, unordered = await old.versions(partition.number), list[str](), list[int]()
 
@@ -228,7 +228,7 @@ def _is_another_order(node: Host, partition: int, pinned: Epoch) -> bool:
 
 
 async def _book_lacking(
-    node: Host, partition: Partition, old: Journal, contents: Contents, unordered: list[int]
+    node: Host, partition: Home, old: Journal, contents: Contents, unordered: list[int]
 ) -> bool | None:
     """False if the books have changed meanwhile, and None if they have diverged. It may add to `unordered`."""
     number, books = partition.number, View.of(partition.timeline, contents.advertiser)

@@ -28,7 +28,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 LIST_S = 30.0
 _NAMES_PER_RECORD = 1000
@@ -66,7 +66,7 @@ async def _list(node: Host, request: ListAdvertisers) -> Advertisers:
     return Advertisers(dict.fromkeys(names, False) | rated)
 
 
-async def _counted(node: Host, partition: Partition, without: Container[str] = ()) -> set[str]:
+async def _counted(node: Host, partition: Home, without: Container[str] = ()) -> set[str]:
     async def attempt() -> set[str]:
         names, timeline = with_live_counts(partition, END_OF_TIME), partition.timeline
         visible = visible_blocks(timeline, timeline.counts_floor, timeline.exact_until)
@@ -88,7 +88,7 @@ class Census:
     def __init__(self) -> None:
         self._left_out: set[str] | None = None
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         timeline = partition.timeline
         if not timeline.unnamed:
             return False
@@ -102,7 +102,7 @@ class Census:
         return not absent and await partition.propose(Named((), is_last=True))
 
 
-async def with_rates(node: Host, number: int, advertiser: str) -> Partition:
+async def with_rates(node: Host, number: int, advertiser: str) -> Home:
     """The confirmed partition, if the advertiser has rates."""
     partition = await source.confirmed(node, number)
     if RATES_KEY not in books_of(partition.timeline, advertiser).entries:
@@ -110,7 +110,7 @@ async def with_rates(node: Host, number: int, advertiser: str) -> Partition:
     return partition
 
 
-def with_live_counts(partition: Partition, end: int) -> set[str]:
+def with_live_counts(partition: Home, end: int) -> set[str]:
     """The advertisers with provisional counts before a minute."""
     return {name for _, _, names in source.fold_of(partition).changed(until=end) for name in names}
 

@@ -34,7 +34,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 EVERY_S = 2.0
 UNFILED_BYTES = 128 * limits.KIB
@@ -61,14 +61,14 @@ async def run(node: Host) -> None:
     watch = overdue.Watch(node)
     while True:
         await asyncio.sleep(until_tick(EVERY_S))
-        for partition in list(node.partitions.values()):
+        for partition in list(node.homes.values()):
             with partition.trouble.attempt(_DUTY):
                 await _file(node, partition)
             await asyncio.sleep(0)
         await watch.review()
 
 
-async def _file(node: Host, partition: Partition) -> None:
+async def _file(node: Host, partition: Home) -> None:
     async def attempt() -> None:
         if partition.leading and (job := plan_filing(partition.timeline, partition.number)):
             filed = await read_files(node, partition, "compact", job.blocks + job.volumes, file_books, job)

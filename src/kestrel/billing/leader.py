@@ -45,7 +45,7 @@ from kestrel.times import format_minute
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.workers.pool import Lane
 
 T = TypeVar("T")
@@ -320,19 +320,19 @@ class Clerk:
                     return booking
         raise contended(advertiser)
 
-    async def _book(self, partition: Partition, booking: Booking) -> bool:
+    async def _book(self, partition: Home, booking: Booking) -> bool:
         if booking.record and self._node.config.archive:
             await holds.require_journal_read(self._node.view, partition.number, partition.lost_until)
         return booking.record is None or await book(self._node, partition, booking.record)
 
-    async def _require_records(self, partition: Partition, advertiser: str, invoice: str) -> None:
+    async def _require_records(self, partition: Home, advertiser: str, invoice: str) -> None:
         """Events that were sent again have other positions, so a recount up to the invoice's would miss them."""
         timeline = partition.timeline
         position = await self._read(partition, advertiser, verifying.read_position, invoice) if timeline.lost else 0
         if timeline.has_lost(position):
             raise Expired(f"the log that invoice {invoice} counted was lost afterwards, so it can only be shown")
 
-    async def _read(self, partition: Partition, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
+    async def _read(self, partition: Home, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
         """Runs `job(file store, books, *arguments)` in a worker."""
 
         async def attempt() -> T:
@@ -343,7 +343,7 @@ class Clerk:
         return await with_new_snapshots(attempt)
 
     async def _answer(
-        self, partition: Partition, advertiser: str, job: Callable[..., documents.Pieces], *arguments: object
+        self, partition: Home, advertiser: str, job: Callable[..., documents.Pieces], *arguments: object
     ) -> Document:
         """An advertiser that asks for large answers again and again gets only its share of the worker."""
         async with self._node.workers.turn(lane_of(partition, advertiser), advertiser):
@@ -351,7 +351,7 @@ class Clerk:
             return self._outbox.offer(advertiser, await self._read(partition, advertiser, job, *arguments))
 
     async def _recount_unexpired(
-        self, partition: Partition, advertiser: str, run: list[verifying.Basis]
+        self, partition: Home, advertiser: str, run: list[verifying.Basis]
     ) -> dict[Period, bytes]:
         try:
             total = await self._recount(partition, advertiser, verifying.join(run))
@@ -367,7 +367,7 @@ class Clerk:
         async with self._node.workers.turn("audit", advertiser):
             return await self._node.workers.read("audit", verifying.split_recount, total, [each.period for each in run])
 
-    async def _recount(self, partition: Partition, advertiser: str, basis: verifying.Basis) -> bytes:
+    async def _recount(self, partition: Home, advertiser: str, basis: verifying.Basis) -> bytes:
         async def with_recount(minutes: Period, epoch: int, so_far: bytes) -> bytes:
             await await_deferred(partition)
             timeline = partition.timeline
@@ -392,7 +392,7 @@ class Clerk:
             await run_in_tasks(scales, partition.number, partition.timeline, (start, end), partial(add, epoch))
         return total
 
-    async def _owner_of(self, partition: Partition, invoice: str) -> str:
+    async def _owner_of(self, partition: Home, invoice: str) -> str:
         for advertiser, books in partition.timeline.books.items():
             if invoice in books.entries:
                 return advertiser
@@ -401,23 +401,23 @@ class Clerk:
         return owner
 
 
-async def book(node: Host, partition: Partition, record: Book) -> bool:
+async def book(node: Host, partition: Home, record: Book) -> bool:
     if record.files:
         files = await node.files.spread_or_delete(record.files, partition.replica.route.nodes)
         record = replace(record, files=tuple(files))
     return await partition.propose(record)
 
 
-def lane_of(partition: Partition, advertiser: str, more_bytes: int = 0) -> Lane:
+def lane_of(partition: Home, advertiser: str, more_bytes: int = 0) -> Lane:
     return "read" if books_of(partition.timeline, advertiser).size + more_bytes <= SMALL_BOOKS_BYTES else "books"
 
 
-def _now(partition: Partition) -> int:
+def _now(partition: Home) -> int:
     """Log time trails by up to a tick, and rates set just after a minute has begun must not reach back into it."""
     return partition.timeline.time + min(partition.age_ms() or 0, limits.STALE_AFTER_MS)
 
 
-async def _pin(partition: Partition, epochs: list[Epoch]) -> None:
+async def _pin(partition: Home, epochs: list[Epoch]) -> None:
     """Many in a record, since a month of hourly rules has 720."""
     waiting, refused = {epoch_key(epoch.number): encode(epoch) for epoch in epochs}, 0
     while True:

@@ -18,7 +18,7 @@ from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 WARNING_DAYS = 14
 BILLING_CYCLE_MS = (31 + 2 * WARNING_DAYS) * DAY_MINUTES * MINUTE_MS
@@ -49,7 +49,7 @@ class Watch:
         self._findings: dict[int, _Finding] = {}
 
     async def review(self) -> None:
-        led = {number: each for number, each in self._node.partitions.items() if each.leading}
+        led = {number: each for number, each in self._node.homes.items() if each.leading}
         self._findings = {number: self._findings.get(number, _Finding()) for number in led}
         for number, partition in led.items():
             with partition.trouble.attempt(_DUTY):
@@ -60,7 +60,7 @@ class Watch:
                 partition.trouble.clear(_SUBJECT)
         _ADVERTISERS.set(sum(len(each.advertisers) for each in self._findings.values()))
 
-    async def _search(self, partition: Partition, last: _Finding) -> _Finding:
+    async def _search(self, partition: Home, last: _Finding) -> _Finding:
         began, timeline = partition.node.now().monotonic, partition.timeline
         if not timeline.books or began < last.rest_until or (basis := _basis(timeline)) == last.basis:
             return last

@@ -21,11 +21,11 @@ from kestrel.timeline.records import Emptied
 from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.workers.pool import Lane
 
 
-async def list_emptied(node: Host, partition: Partition, replay: Replay, lane: Lane, since: int = 0) -> int:
+async def list_emptied(node: Host, partition: Home, replay: Replay, lane: Lane, since: int = 0) -> int:
     """For the days whose served blocks are newer than `since`. Returns the position to pass for what comes after.
 
     A window that is listed and then keeps its counts is only sent once more, so the replay may still be cancelled.

@@ -18,7 +18,7 @@ from kestrel.configure.wire import Loss
 from kestrel.counting.types import all_types
 from kestrel.errors import Unavailable
 from kestrel.net.rpc import Network
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -65,7 +65,7 @@ def install(node: Host) -> None:
     node.network.handle(AwaitChange, partial(_await_change, node))
 
 
-async def follow_settings(node: Host, partition: Partition) -> bool:
+async def follow_settings(node: Host, partition: Home) -> bool:
     """A duty. After a restore, or a rebuild of the metadata store, it may be the log that has the newer change."""
     ordered, logged = changes.newest(node.view.documents), partition.timeline.change
     if node.closed:

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from kestrel.files.files import Files
     from kestrel.http.api import Api
     from kestrel.net.rpc import Network
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 
 class Host(Protocol):
@@ -24,4 +24,4 @@ class Host(Protocol):
     files: Files
     api: Api | None
 
-    def leading(self, number: int) -> Partition: ...
+    def leading(self, number: int) -> Home: ...

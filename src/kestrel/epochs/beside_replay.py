@@ -14,7 +14,7 @@ from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs import host, orders, staging
 from kestrel.epochs.restating import compare_totals, only_changed
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.host import Host as SlowPathHost
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import plan_tasks
@@ -32,7 +32,7 @@ class Host(host.Host, SlowPathHost, Protocol):
     pass
 
 
-async def catch_up(node: Host, partition: Partition, epoch: Epoch, start: int) -> bool:
+async def catch_up(node: Host, partition: Home, epoch: Epoch, start: int) -> bool:
     end = replay_end(partition.timeline.schedule, epoch.number)
     if partition.timeline.exact_until < end:
         return False
@@ -47,7 +47,7 @@ async def catch_up(node: Host, partition: Partition, epoch: Epoch, start: int) -
 
 class _Recount:
     def __init__(
-        self, node: Host, partition: Partition, unpublished: Unpublished, epoch: Epoch, start: int, end: int
+        self, node: Host, partition: Home, unpublished: Unpublished, epoch: Epoch, start: int, end: int
     ) -> None:
         self._node, self._partition, self._unpublished = node, partition, unpublished
         self._epoch, self._start, self._end = epoch, start, end

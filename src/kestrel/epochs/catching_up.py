@@ -5,11 +5,11 @@ from kestrel.counting.definition import supports_all
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 
 
-def missed_since(partition: Partition, order: Order) -> int | None:
+def missed_since(partition: Home, order: Order) -> int | None:
     """The first of the windows that were open at the order's activation, if they closed before it was in force.
 
     None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
@@ -21,7 +21,7 @@ def missed_since(partition: Partition, order: Order) -> int | None:
     return start if timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
 
 
-def first_owed(view: ClusterView, partition: Partition, before: int) -> tuple[int, int]:
+def first_owed(view: ClusterView, partition: Home, before: int) -> tuple[int, int]:
     """The earliest minute below `before` that is owed a recount, or will be, and the epoch that owes it."""
     timeline = partition.timeline
     for order in orders.after(view, timeline.schedule[0][1].number):
@@ -35,7 +35,7 @@ def first_owed(view: ClusterView, partition: Partition, before: int) -> tuple[in
     return END_OF_TIME, 0
 
 
-def _open_from(partition: Partition, order: Order) -> int:
+def _open_from(partition: Home, order: Order) -> int:
     if not (order.activated and order.open_from):
         return END_OF_TIME
     return max(partition.timeline.floor, order.open_from[partition.number % len(order.open_from)])

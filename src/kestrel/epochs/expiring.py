@@ -12,7 +12,7 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskBeginnings
 from kestrel.epochs.undo import Beginnings
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME
 
 DUTY = "expiring orders"
@@ -45,7 +45,7 @@ class OrderExpirer:
     def __init__(self) -> None:
         self._floor = 0
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         if partition.timeline.floor <= self._floor or not orders.known(node.view, 3):
             return False
         history = await node.leaders.each(AskBeginnings, Beginnings)

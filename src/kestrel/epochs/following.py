@@ -23,7 +23,7 @@ from kestrel.epochs.orders import Order
 from kestrel.epochs.restating import compare_totals, restate_with_later
 from kestrel.errors import Conflict, Unavailable
 from kestrel.files.slices import in_slices
-from kestrel.partition.partition import RECOUNTING, Partition
+from kestrel.partition.home import RECOUNTING, Home
 from kestrel.partition.screen import check_epoch
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
@@ -36,7 +36,7 @@ from kestrel.timeline.records import BeginEpoch, Cancel, Cutover, Enforce, Prepa
 ENFORCING = "putting rules in force"
 
 
-async def follow_rules(node: Host, partition: Partition) -> bool:
+async def follow_rules(node: Host, partition: Home) -> bool:
     """Orders that arrive during a recount share the next one, unless that recount is getting nowhere."""
     timeline, state, pending = partition.timeline, partition.state, partition.timeline.pending
     if pending is None or partition.trouble.keys() & {RECOUNTING, ENFORCING}:
@@ -88,7 +88,7 @@ async def _differing_from(start: int, old: Counter, new: Counter) -> tuple[str, 
     return tuple(sorted(advertisers))
 
 
-async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch:
+async def _opening(node: Host, partition: Home, order: Order) -> BeginEpoch:
     """It may draw on thousands of other orders, so those are first decoded a few at a time."""
     async for some in in_slices(order.past[partition.number].sources if order.past else (), orders.AT_ONCE):
         for source in some:
@@ -99,11 +99,11 @@ async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch
     return opening
 
 
-async def _hold_lists(node: Host, partition: Partition, epoch: Epoch) -> None:
+async def _hold_lists(node: Host, partition: Home, epoch: Epoch) -> None:
     await hold(node, partition, epoch.number, lists_of([epoch]).values())
 
 
-async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
+async def _screen(node: Host, partition: Home, epoch: Epoch) -> bool:
     """The leader tries a pending epoch's custom rules on all that it writes. This tries them on what came before."""
     timeline, since = partition.timeline, partition.timeline.spread.pending.since
     await partition.archive_all_written()
@@ -122,7 +122,7 @@ class ReplayFollower:
     def __init__(self) -> None:
         self._passed = self._caught_up = 1
 
-    async def follow(self, node: Host, partition: Partition) -> bool:
+    async def follow(self, node: Host, partition: Home) -> bool:
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
         if partition.timeline.has_first_floor and changes.newest(node.view.documents):
@@ -139,7 +139,7 @@ class ReplayFollower:
                 await asyncio.sleep(0)
         return False
 
-    async def follow_beside(self, node: beside_replay.Host, partition: Partition) -> bool:
+    async def follow_beside(self, node: beside_replay.Host, partition: Home) -> bool:
         """A duty of its own, since a replay's round may take hours."""
         replay = partition.timeline.replay
         if replay is None or replay.catches_up:
@@ -151,7 +151,7 @@ class ReplayFollower:
             return False
         return await beside_replay.catch_up(node, partition, owed.epoch, owed.replay_from)
 
-    async def owed_catch_up(self, node: Host, partition: Partition, other_than: int = 0) -> BeginEpoch | None:
+    async def owed_catch_up(self, node: Host, partition: Home, other_than: int = 0) -> BeginEpoch | None:
         in_force = partition.timeline.in_force.number
         for order in orders.after(node.view, self._caught_up):
             if (number := order.epoch.number) > in_force or (number == in_force and not order.activated):
@@ -166,13 +166,13 @@ class ReplayFollower:
         return None
 
 
-def _is_taking_up_rules(node: Host, partition: Partition) -> bool:
+def _is_taking_up_rules(node: Host, partition: Home) -> bool:
     """Those may then owe a recount."""
     is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
     return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
 
 
-async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
+async def _advance(node: Host, partition: Home, replay: Replay) -> bool:
     timeline, number = partition.timeline, replay.epoch.number
     order = orders.known(node.view, number)
     if order is None:
@@ -202,7 +202,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     return await _switch(node, partition, replay, bool(order.notice))
 
 
-async def _switch(node: Host, partition: Partition, replay: Replay, has_notice: bool) -> bool:
+async def _switch(node: Host, partition: Home, replay: Replay, has_notice: bool) -> bool:
     """The long comparison runs beside the slow path. What late events add meanwhile is compared just at the switch."""
     timeline, number = partition.timeline, replay.epoch.number
     published: list[Cutover | Staged] = []

@@ -13,7 +13,7 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import in_force_among, rule_sets
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, KestrelError, Unavailable
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.lists import file_of, lists_of
 from kestrel.timeline.records import Found, Lists
@@ -69,7 +69,7 @@ async def _renew(node: Host, request: HoldLists) -> bool:
     return await partition.propose(Lists(tuple(files[each.name] for each in lists if each.name in files)))
 
 
-async def hold(node: Host, partition: Partition, number: int, lists: Collection[StoredList]) -> None:
+async def hold(node: Host, partition: Home, number: int, lists: Collection[StoredList]) -> None:
     """Takes back those that the timeline lacks, from wherever a copy is left. Raises `Conflict` if none is."""
     timeline = partition.timeline
     if not (lacking := [file_of(each) for each in lists if not timeline.holds([each.name])]):

@@ -9,7 +9,7 @@ from kestrel.counting.lists import rules_of
 from kestrel.epochs import orders
 from kestrel.epochs.host import Host
 from kestrel.errors import Conflict
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.storage.store import FileStore
 
 DUTY = "checking block lists"
@@ -36,7 +36,7 @@ class OldListCheck:
     def __init__(self) -> None:
         self._checked, self._found = 1, ""
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         if (epoch := partition.timeline.in_force).number != self._checked:
             first = orders.known(node.view, 2)
             is_old = first is not None and first.based_on is None

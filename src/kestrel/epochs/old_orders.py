@@ -10,7 +10,7 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskBeginnings
 from kestrel.epochs.undo import Beginnings
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME
 
 DUTY = "dating old orders"
@@ -26,7 +26,7 @@ class OrderDater:
     def __init__(self) -> None:
         self._passed = 1
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         history: list[Beginnings] = []
         for _ in range(orders.AT_ONCE):
             if (order := orders.known(node.view, number := self._passed + 1)) is None:

@@ -26,7 +26,7 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.staging import staged_view
 from kestrel.errors import Conflict
 from kestrel.http.messages import Request, Response, json_response
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.times import format_minute
@@ -146,7 +146,7 @@ async def _of_partition(node: Host, request: AskPreview) -> Preview:
 
 
 async def _price(
-    node: Host, partition: Partition, epoch: Epoch, start: int, job: Callable[..., list[Change]], *staged: object
+    node: Host, partition: Home, epoch: Epoch, start: int, job: Callable[..., list[Change]], *staged: object
 ) -> list[Change]:
     """The minutes from `start` on are counted from the archive."""
 
@@ -160,9 +160,7 @@ async def _price(
         return await with_new_snapshots(attempt)
 
 
-async def _try_rules(
-    node: Host, partition: Partition, epoch: Epoch, replay_from: int | None, caught: Caught
-) -> Catches:
+async def _try_rules(node: Host, partition: Home, epoch: Epoch, replay_from: int | None, caught: Caught) -> Catches:
     async def attempt() -> Catches:
         timeline = partition.timeline
         start = max(timeline.floor, timeline.time // MINUTE_MS - CURRENT_MINUTES)

@@ -24,7 +24,7 @@ from kestrel.epochs.staging import DUTY
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Unavailable
 from kestrel.files.slices import in_slices, summaries
-from kestrel.partition.partition import RECOUNTING, Partition
+from kestrel.partition.home import RECOUNTING, Home
 from kestrel.serving.source import confirmed
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline.epochs import Replay
@@ -131,13 +131,13 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     return found
 
 
-def _catch_up_obstacle(partition: Partition) -> str:
+def _catch_up_obstacle(partition: Home) -> str:
     if (replay := partition.timeline.replay) is None or replay.catches_up:
         return ""
     return partition.trouble.get(beside_replay.DUTY, "")
 
 
-def _progress_of(partition: Partition, number: int, replays: bool, activated: bool) -> Progress:
+def _progress_of(partition: Home, number: int, replays: bool, activated: bool) -> Progress:
     timeline, replay = partition.timeline, partition.timeline.replay
     progress = Progress(staged=not replays or number <= timeline.last_replay)
     progress.finished = timeline.has_finished(number, replays)

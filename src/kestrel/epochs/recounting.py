@@ -23,7 +23,7 @@ from kestrel.epochs.host import Host
 from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.state import Recount
 from kestrel.log.entry import Entry
-from kestrel.partition.partition import RECOUNTING, Partition
+from kestrel.partition.home import RECOUNTING, Home
 from kestrel.slowpath.subtotals import archived_keys, subtotal_archive, subtotal_tail
 from kestrel.slowpath.untried import at_fault, exempt
 from kestrel.storage.store import Unfetchable, with_files
@@ -38,7 +38,7 @@ JOB_RECORDS = 8_000_000
 """Bounds a job's result, which the node's loop has to take in."""
 
 
-async def recount(node: Host, partition: Partition, number: int) -> None:
+async def recount(node: Host, partition: Home, number: int) -> None:
     """Ends once the counts under that epoch are ready. The partition cancels it if they are no longer wanted."""
     while True:
         with partition.trouble.attempt(RECOUNTING):
@@ -58,7 +58,7 @@ async def recount(node: Host, partition: Partition, number: int) -> None:
         await asyncio.sleep(RETRY_S)
 
 
-async def _recount(node: Host, partition: Partition, number: int) -> None:
+async def _recount(node: Host, partition: Home, number: int) -> None:
     state, timeline, counter = partition.state, partition.timeline, Unordered()
     start = state.recount_start()
     schedule = between(state.recount_schedule(), start)
@@ -94,7 +94,7 @@ async def _recount(node: Host, partition: Partition, number: int) -> None:
     state.recounted(number)
 
 
-def _tail(partition: Partition) -> Iterator[tuple[Entry, NDArray[np.uint8]]]:
+def _tail(partition: Home) -> Iterator[tuple[Entry, NDArray[np.uint8]]]:
     for position, flags in partition.state.verdicts().items():
         yield partition.log.read(position, 1)[0], flags
 

@@ -4,7 +4,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
 from kestrel.epochs.catching_up import first_owed
 from kestrel.files.drafts import on_one_machine
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.duties import cut_floor, longest_hold
 from kestrel.timeline.epochs import Replay
@@ -39,7 +39,7 @@ def forgone_until(timeline: Timeline, number: int, ordered_from: int) -> int:
     return start if may_be_filed or timeline.counted_ranges(ordered_from, start) else 0
 
 
-def first_awaited(view: ClusterView, partition: Partition) -> int:
+def first_awaited(view: ClusterView, partition: Home) -> int:
     """The first minute that must not expire for now."""
     timeline = partition.timeline
     owed = first_owed(view, partition, timeline.expirable())[0] if timeline.counts_outlast else END_OF_TIME
@@ -55,7 +55,7 @@ def _first_uncopied(view: ClusterView, timeline: Timeline) -> int:
     return max(first, timeline.replay.start)
 
 
-def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
+def awaited_by_cut(view: ClusterView, partition: Home) -> tuple[int, int]:
     """The first minute that a cut must leave for now, and the epoch that has yet to recount it."""
     timeline = partition.timeline
     cut, replay, waits = cut_floor(timeline), timeline.replay, [(END_OF_TIME, 0)]
@@ -77,7 +77,7 @@ def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
     return min(waits) if min(waits)[0] < cut else waits[0]
 
 
-def describe_hold(view: ClusterView, partition: Partition) -> list[str]:
+def describe_hold(view: ClusterView, partition: Home) -> list[str]:
     """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
     timeline = partition.timeline
     replay, most = timeline.replay, longest_hold(timeline.settings)

@@ -33,7 +33,7 @@ from kestrel.topics import topic
 from kestrel.workers.pool import Lane
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 MOST_TASKS = 64
 """At once, for one partition, of those that run where their files lie."""
@@ -110,13 +110,13 @@ async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
     return Staged(task.epoch.number, task.after, task.through, task.start, task.end, files, events, exempt, caught)
 
 
-async def next_round(node: Host, partition: Partition, replay: Replay) -> None:
+async def next_round(node: Host, partition: Home, replay: Replay) -> None:
     async with partition.replaying:
         await _Round(node, partition, replay).run()
 
 
 async def staged_view(
-    node: Host, partition: Partition, replay: Replay, despite_pause: bool = False
+    node: Host, partition: Home, replay: Replay, despite_pause: bool = False
 ) -> tuple[list[FileRef], Schedule, int, int, int, list[Range]]:
     """The arguments of a `preview`: the served blocks of some moment, and staged ones that hold the same records.
 
@@ -153,7 +153,7 @@ async def in_use(node: Host, files: list[FileRef]) -> AsyncIterator[None]:
 
 
 @contextlib.asynccontextmanager
-async def caught_up(node: Host, partition: Partition, replay: Replay) -> AsyncIterator[None]:
+async def caught_up(node: Host, partition: Home, replay: Replay) -> AsyncIterator[None]:
     """For the switch: stage what was archived since the last round, and hold the slow path so that nothing more is."""
     async with partition.replaying:
         await _come_near(node, partition, replay)
@@ -172,7 +172,7 @@ async def caught_up(node: Host, partition: Partition, replay: Replay) -> AsyncIt
             await _run_round(node, partition, replay)
 
 
-async def _come_near(node: Host, partition: Partition, replay: Replay, despite_pause: bool = False) -> None:
+async def _come_near(node: Host, partition: Home, replay: Replay, despite_pause: bool = False) -> None:
     """Ends between two rounds."""
     for rounds in itertools.count(1):
         began = node.now().monotonic
@@ -182,7 +182,7 @@ async def _come_near(node: Host, partition: Partition, replay: Replay, despite_p
 
 
 async def _run_round(
-    node: Host, partition: Partition, replay: Replay, through: int | None = None, despite_pause: bool = False
+    node: Host, partition: Home, replay: Replay, through: int | None = None, despite_pause: bool = False
 ) -> None:
     await _Round(node, partition, replay, through).run(despite_pause=despite_pause)
     order = orders.known(node.view, replay.epoch.number)
@@ -191,7 +191,7 @@ async def _run_round(
         raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
 
 
-def expect_switch(partition: Partition, number: int) -> None:
+def expect_switch(partition: Home, number: int) -> None:
     """A late event that is still unarchived at the switch is seen by no task, so leaders have to screen it."""
     partition.screen.expect(number)
     partition.rounds.switching = number
@@ -211,7 +211,7 @@ def _places(files: Iterable[FileRef]) -> tuple[set[str], int]:
 
 
 class _Round:
-    def __init__(self, node: Host, partition: Partition, replay: Replay, through: int | None = None) -> None:
+    def __init__(self, node: Host, partition: Home, replay: Replay, through: int | None = None) -> None:
         self.node = node
         self.partition = partition
         self.replay = replay

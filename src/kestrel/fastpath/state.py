@@ -250,6 +250,11 @@ class State:
         return max(end.bytes - start.bytes for start, end in pairwise([self._marks[0], *ends, self._marks[-1]]))
 
     @property
+    def ungathered_bytes(self) -> int:
+        """Only a stripe's events wait for a round."""
+        return 0
+
+    @property
     def total_bytes(self) -> int:
         """Of all events since this state was made. Only differences mean anything."""
         return self._marks[-1].bytes

@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
     from kestrel.net.rpc import Network
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
     from kestrel.storage.wal import Wal
     from kestrel.workers.pacer import Pacer
 
@@ -30,7 +30,7 @@ class Host(Protocol):
     leaders: Leaders
     wal: Wal
     pacer: Pacer
-    partitions: dict[int, Partition]
+    partitions: dict[int, Shard]
 
     @property
     def control(self) -> Coordinator: ...

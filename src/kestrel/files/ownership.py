@@ -24,7 +24,7 @@ from kestrel.storage.bucket import Bucket
 from kestrel.topics import topic
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 T = TypeVar("T")
 
@@ -61,7 +61,7 @@ def install(network: Network, config: NodeConfig) -> None:
 class Ownership:
     """It lasts while this node leads the partition."""
 
-    def __init__(self, partition: Partition, network: Network, url: str) -> None:
+    def __init__(self, partition: Home, network: Network, url: str) -> None:
         self.owned = self.is_refused = False
         self._partition, self._network, self._url = partition, network, url
         self._name = f"owners/{partition.number}"

@@ -43,7 +43,7 @@ from kestrel.timeline.table import Day
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 log = logging.getLogger(__name__)
 
@@ -76,7 +76,7 @@ class LeadingHost(Host, Protocol):
     def files(self) -> LocalFiles: ...
 
 
-async def replicate(node: LeadingHost, partition: Partition) -> None:
+async def replicate(node: LeadingHost, partition: Home) -> None:
     replicator = node.files.replicators[partition.number] = FileReplicator(node, partition)
     partition.observers.append(replicator.follow)
     try:
@@ -88,7 +88,7 @@ async def replicate(node: LeadingHost, partition: Partition) -> None:
 
 
 class FileReplicator:
-    def __init__(self, node: LeadingHost, partition: Partition) -> None:
+    def __init__(self, node: LeadingHost, partition: Home) -> None:
         self._node = node
         self._partition = partition
         self._catalog = Catalog(partition.number)

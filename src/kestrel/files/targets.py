@@ -16,7 +16,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 SETTLE_S = 120.0
 """A new archive of an old day stays with the replicas this long, because compaction will probably merge it."""
@@ -25,7 +25,7 @@ SETTLE_S = 120.0
 class Targets:
     """Each method that learns something returns whether any file's targets may have changed."""
 
-    def __init__(self, node: Host, partition: Partition, catalog: Catalog) -> None:
+    def __init__(self, node: Host, partition: Home, catalog: Catalog) -> None:
         self._node, self._partition, self._catalog = node, partition, catalog
         self.replicas: tuple[str, ...] = ()
         self.gone: set[str] = set()

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
     from kestrel.net.certificates import Certificates
     from kestrel.net.rpc import Network
     from kestrel.overload import Overload
-    from kestrel.partition.partition import Partition
     from kestrel.partition.replication import Replication
+    from kestrel.partition.shard import Shard
     from kestrel.storage.wal import Wal
 
 T = TypeVar("T")
@@ -40,7 +40,7 @@ class Host(Protocol):
     overload: Overload
     efforts: Efforts
     wal: Wal
-    partitions: dict[int, Partition]
+    partitions: dict[int, Shard]
     replication: Replication
     control: Control
     pulse: Pulse

@@ -42,7 +42,7 @@ from kestrel.control.pulse import Pulse
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
 from kestrel.epochs import recounting, staging
-from kestrel.errors import NotLeader, Unavailable
+from kestrel.errors import Unavailable
 from kestrel.files import ownership
 from kestrel.files.files import Files
 from kestrel.gateway import service
@@ -57,9 +57,10 @@ from kestrel.node.opening import open_log
 from kestrel.node.probes import answering_probes
 from kestrel.node.report import describe, work_of
 from kestrel.overload import Overload
-from kestrel.partition.partition import Partition
-from kestrel.partition.replication import Replication
+from kestrel.partition.home import Home
+from kestrel.partition.replication import Replication, require_leading
 from kestrel.partition.scrub import scrub_logs
+from kestrel.partition.shard import Shard
 from kestrel.python import Threads
 from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
@@ -113,7 +114,7 @@ class Node:
         self.network.handle(AskObjection, lambda ask: view.membership.objection(ask.peer))
         self.overload, self.efforts, self._free_cores = Overload(), Efforts(), FreeCores()
         self.replication = Replication(self)
-        self.partitions = self.replication.partitions
+        self.partitions, self.homes = self.replication.partitions, self.replication.homes
         self.wal, wal.on_synced = wal, self.replication.wake_all
         self.leaders = Leaders(view, self.network)
         self.pacer = Pacer(self, config.pacing)
@@ -166,19 +167,16 @@ class Node:
         asleep = time.clock_gettime(time.CLOCK_BOOTTIME) - monotonic
         return Now(monotonic, time.time_ns() // 1_000_000, asleep, self.config.trusted_ms)
 
-    def leading(self, number: int) -> Partition:
-        partition = self.partitions.get(number)
-        if partition is None or not partition.leading:
-            raise NotLeader(f"{self.name} does not lead partition {number}")
-        return partition
+    def leading(self, number: int) -> Home:
+        return require_leading(self.name, number, self.homes.get(number))
 
-    async def lead(self, partition: Partition) -> None:
+    async def lead(self, partition: Shard) -> None:
         await duties.lead(self, partition)
 
-    async def recount(self, partition: Partition, epoch: int) -> None:
+    async def recount(self, partition: Home, epoch: int) -> None:
         await recounting.recount(self, partition, epoch)
 
-    async def warm_up(self, partition: Partition) -> None:
+    async def warm_up(self, partition: Shard) -> None:
         await warming.warm_up(self, partition)
 
     def report(self) -> NodeReport:

@@ -4,7 +4,7 @@ from kestrel import limits
 from kestrel.fastpath import state
 from kestrel.log import peer, timing
 from kestrel.net import frames
-from kestrel.partition import intake, partition, replication
+from kestrel.partition import intake, replication, shard
 from kestrel.slowpath import step
 from kestrel.workers import pool
 
@@ -36,7 +36,7 @@ def broken() -> list[str]:
             1000 * (timing.TICK + timing.STALL + timing.SILENCE) < limits.STALE_AFTER_MS
         ),
         "a hung worker must be replaced, and then its leader, before a late closing refuses events": (
-            pool.HUNG_S < partition.STUCK_S < limits.CLOSING_LAG_MS / 1000 / 2
+            pool.HUNG_S < shard.STUCK_S < limits.CLOSING_LAG_MS / 1000 / 2
         ),
     }
     return [rule for rule, holds in relations.items() if not holds]

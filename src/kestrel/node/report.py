@@ -12,12 +12,12 @@ from kestrel.control.effort import FOLLOWER, IDLE, LEADER, STANDBY, Effort, Work
 from kestrel.epochs import orders
 from kestrel.epochs.retention import describe_hold
 from kestrel.log.logtime import Dating
+from kestrel.partition.home import Home
 from kestrel.partition.screen import describe_exemptions
 from kestrel.slowpath.lost_files import describe_absences
-from kestrel.timeline.stripes import is_stripe
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
 
 UNABLE = "this node lacks a counting definition or custom rule that an epoch names; install it and restart the node"
 WENT_BACK = (
@@ -26,7 +26,7 @@ WENT_BACK = (
 )
 
 
-def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effort: Effort = IDLE) -> PartitionReport:
+def describe(partition: Shard, shortfall: Shortfall, offload: Offload, effort: Effort = IDLE) -> PartitionReport:
     replica, state, timeline, now = partition.replica, partition.state, partition.timeline, partition.node.now()
     alarms, unable = partition.trouble.describe(), state.shortage or UNABLE
     if state.able and not state.able_to_replay:
@@ -56,8 +56,8 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
         alarms.append(clocks.doubt.value)
     if (load := partition.pressure()).level >= 0.5:
         alarms.append(f"refusing {'all' if load.level >= 1 else 'late'} events: {load.reason}")
-    alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, partition)
-    if not is_stripe(partition.number):  # A stripe has only a late copy of its home's absences.
+    if isinstance(partition, Home):  # A stripe has only a late copy of its home's absences.
+        alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, partition)
         alarms += describe_absences(timeline)
     return replace(
         report,
@@ -81,7 +81,7 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload, effor
     )
 
 
-def _lag_ms(partition: Partition, clocks: Dating) -> int:
+def _lag_ms(partition: Shard, clocks: Dating) -> int:
     """Clocks that are behind log time can't tell an age. The lag is then how far behind, and always counts as stale."""
     if not partition.timeline.time:  # A new log has no time until its first record.
         return 0
@@ -89,12 +89,12 @@ def _lag_ms(partition: Partition, clocks: Dating) -> int:
     return max(clocks.time - clocks.latest, limits.STALE_AFTER_MS + 1) if age_ms is None else age_ms
 
 
-def work_of(partition: Partition) -> Work:
+def work_of(partition: Shard) -> Work:
     role = LEADER if partition.leading else STANDBY if partition.fold else FOLLOWER
     return Work(role, partition.state.total_bytes, partition.fold.click_share if partition.fold else 0.0)
 
 
-def _describe_replay(partition: Partition) -> tuple[str, ...]:
+def _describe_replay(partition: Shard) -> tuple[str, ...]:
     if (replay := partition.timeline.replay) is None:
         return ()
     order = orders.known(partition.node.view, replay.epoch.number)

@@ -12,7 +12,7 @@ from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
 
 DUTY = "finishing the upgrade"
 LOOK_EVERY_S = 0.1
@@ -27,7 +27,7 @@ async def shut_out_previous_release(node: Node) -> None:
     await asyncio.Event().wait()
 
 
-async def log_level(node: Node, partition: Partition) -> bool:
+async def log_level(node: Node, partition: Shard) -> bool:
     """A duty of a leader that served when the upgrade was finished. A later one logs the level before it serves."""
     if partition.timeline.level >= node.view.level:
         return False

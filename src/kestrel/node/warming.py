@@ -17,7 +17,8 @@ from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.rebuild import Rebuild, short_turns
 from kestrel.fastpath.runs import fetch_runs, keep_up
-from kestrel.fastpath.stripe import StripeState
+from kestrel.partition.home import Home
+from kestrel.partition.stripe import StripeShard
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
 from kestrel.slowpath.untried import append_unserved, at_fault, exempt, screen_tail
 from kestrel.storage.store import Unfetchable, with_files
@@ -27,7 +28,7 @@ from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
 
 logger = logging.getLogger(__name__)
 
@@ -45,11 +46,11 @@ NOTED_S = 0.25
 RUNS_EVERY_S = 0.5
 LOOP_TURN_S, LEADERS_TURN_S = 0.01, 0.03
 
-_awaited: list[tuple[Partition, Rebuild]] = []
+_awaited: list[tuple[Shard, Rebuild]] = []
 """The first gives way for all, or the pauses would add up until followers found this node silent."""
 
 
-async def warm_up(node: Node, partition: Partition) -> None:
+async def warm_up(node: Node, partition: Shard) -> None:
     """Ends with the fold attached, or after a pause if a file can't be had; the partition then starts another."""
     if is_large := _is_large(partition):
         await _rest(partition, STANDBY_WAIT_S + partition.number % STANDBY_TURNS)
@@ -93,26 +94,27 @@ async def warm_up(node: Node, partition: Partition) -> None:
     node.spawn(_follow_runs(node, partition, fold))
 
 
-async def _from_archive(node: Node, partition: Partition, rebuild: Rebuild) -> Fold:
-    if isinstance(partition.state, StripeState):
+async def _from_archive(node: Node, partition: Shard, rebuild: Rebuild) -> Fold:
+    if isinstance(partition, StripeShard):
         with short_turns():
-            return await fold_from_archive(node, partition, partition.state, rebuild)
+            return await fold_from_archive(node, partition, rebuild)
     runs = [*rebuild.runs, *rebuild.lineage.runs]
     await fetch_runs(node.files.fetch, node.files.store, runs, partition.replica.route.nodes)
     with short_turns():
         return await with_files(node.files, lambda: asyncio.to_thread(rebuild.from_archive, node.files.store))
 
 
-async def _has_sums(node: Node, partition: Partition) -> bool:
+async def _has_sums(node: Node, partition: Shard) -> bool:
     try:
-        await regain_sums(node, partition)
+        if isinstance(partition, Home):
+            await regain_sums(node, partition)
     except Exception as error:
         partition.trouble.note("warming", error)
         return False
     return True
 
 
-async def _passes_trial(node: Node, partition: Partition) -> bool:
+async def _passes_trial(node: Node, partition: Shard) -> bool:
     """Events that an earlier release has logged are tried first. Those at fault wait for their leader's exemption."""
     state, timeline = partition.state, partition.timeline
     state.inherited = max(state.inherited or partition.log.last, partition.replica.route.start)
@@ -136,13 +138,13 @@ async def _passes_trial(node: Node, partition: Partition) -> bool:
     return not found
 
 
-def _is_large(partition: Partition) -> bool:
+def _is_large(partition: Shard) -> bool:
     timeline = partition.timeline
     archived = sum(file.rows for file in timeline.own_archives(timeline.settings.dedup_start(timeline.exact_until)))
     return partition.state.unarchived_events + archived > LEAST_EVENTS_PER_S
 
 
-async def _share_lock(partition: Partition, rebuild: Rebuild) -> None:
+async def _share_lock(partition: Shard, rebuild: Rebuild) -> None:
     """A standby's thread gives way to the loop, and the loop to a leader's: nearly every request waits for that."""
     rebuild.at_leisure = True
     await _rest(partition, math.inf)
@@ -157,20 +159,20 @@ async def _share_lock(partition: Partition, rebuild: Rebuild) -> None:
         _awaited.remove(own)
 
 
-async def _pace(partition: Partition, events: int) -> None:
+async def _pace(partition: Shard, events: int) -> None:
     rate = partition.rate.per_second(partition.timeline.time, partition.node.now().monotonic)
     await asyncio.sleep(0)
     await _rest(partition, events / max(LEAST_EVENTS_PER_S, STANDBY_SPEED * rate))
 
 
-async def _rest(partition: Partition, seconds: float) -> None:
+async def _rest(partition: Shard, seconds: float) -> None:
     """Only for as long as nobody waits for the fold."""
     while seconds > 0 and not partition.fold_is_awaited:
         await asyncio.sleep(min(seconds, _GLANCE_S))
         seconds -= _GLANCE_S
 
 
-async def _follow_runs(node: Node, partition: Partition, fold: Fold) -> None:
+async def _follow_runs(node: Node, partition: Shard, fold: Fold) -> None:
     """Ends soon after the partition has dropped the fold."""
     while partition.state.folding is fold:
         with partition.trouble.attempt(FOLLOWING_RUNS):
@@ -180,7 +182,7 @@ async def _follow_runs(node: Node, partition: Partition, fold: Fold) -> None:
     partition.trouble.clear(FOLLOWING_RUNS)
 
 
-async def _go_on_without(node: Node, partition: Partition, names: tuple[str, ...]) -> None:
+async def _go_on_without(node: Node, partition: Shard, names: tuple[str, ...]) -> None:
     """Folds leave a file out only once the log says so."""
     with contextlib.suppress(KestrelError):
         if lacking := await unfetchable(node.files.fetch, partition.timeline, names, PATIENCE_TRIES):

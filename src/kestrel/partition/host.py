@@ -13,8 +13,9 @@ if TYPE_CHECKING:
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
     from kestrel.overload import Overload
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.partition.replication import Replication
+    from kestrel.partition.shard import Shard
     from kestrel.storage.wal import Wal
 
 T = TypeVar("T")
@@ -32,7 +33,7 @@ class Host(Protocol):
     network: Network
     overload: Overload
     wal: Wal
-    partitions: dict[int, Partition]
+    partitions: dict[int, Shard]
     replication: Replication
     full: str
 
@@ -44,7 +45,7 @@ class Host(Protocol):
 
     def now(self) -> Now: ...
 
-    def leading(self, number: int) -> Partition: ...
+    def leading(self, number: int) -> Home: ...
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]: ...
 
@@ -53,11 +54,11 @@ class Host(Protocol):
     @property
     def pacer(self) -> Pacing: ...
 
-    async def lead(self, partition: Partition) -> None:
+    async def lead(self, partition: Shard) -> None:
         """Runs a leader's background duties, until it is cancelled."""
 
-    async def recount(self, partition: Partition, epoch: int) -> None:
+    async def recount(self, partition: Home, epoch: int) -> None:
         """Counts the fast path's open windows again under that epoch."""
 
-    async def warm_up(self, partition: Partition) -> None:
+    async def warm_up(self, partition: Shard) -> None:
         """Tries to give the partition a fast path."""

@@ -8,8 +8,8 @@ from msgspec import Struct
 from kestrel import levels
 from kestrel.cluster import holds
 from kestrel.log.candidate import LEAST_SKIP
+from kestrel.partition.home import Home
 from kestrel.partition.host import Host
-from kestrel.partition.partition import Partition
 from kestrel.timeline.pauses import Pauses, contradiction, run_of
 from kestrel.timeline.stripes import Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
@@ -111,7 +111,7 @@ async def check(node: Host, request: CheckClaims) -> list[int]:
     return [index for index, (_, loss) in enumerate(found) if loss]
 
 
-def raises_alarm(home: Partition, claim: Claim, loss: Loss) -> bool:
+def raises_alarm(home: Home, claim: Claim, loss: Loss) -> bool:
     def lost_until(log: int) -> int:
         route = home.replica.route if log == home.number else home.node.view.routes.get(log)
         return route.loss.accepted_resume if route and route.loss else 0

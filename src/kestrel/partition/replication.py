@@ -6,29 +6,33 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict
+from typing import TypeVar
 
 from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.cluster import layouts, unreached
-from kestrel.errors import Damaged, KestrelError
+from kestrel.errors import Damaged, KestrelError, NotLeader
 from kestrel.log.grace import Grace
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
 from kestrel.net.session import Session
 from kestrel.partition import marks, receipts
 from kestrel.partition.gathering import Gathering
+from kestrel.partition.home import Home
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
-from kestrel.partition.partition import Partition
 from kestrel.partition.saving import SavingCheck
+from kestrel.partition.shard import Shard
+from kestrel.partition.stripe import StripeShard
 from kestrel.partition.submit import Archived, Bounces, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
-from kestrel.timeline.stripes import home_of
+from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 from kestrel.topics import topic
 
 logger = logging.getLogger(__name__)
+S = TypeVar("S", bound=Shard)
 
 GATHER_SHARE = 0.4
 """A write waits for the other gateways of a turn for at most this share of their linger."""
@@ -56,15 +60,23 @@ class LogEnd(Struct, frozen=True):
     synced: int = 0
 
 
+def require_leading(node: str, number: int, shard: S | None) -> S:
+    if shard is None or not shard.leading:
+        raise NotLeader(f"{node} does not lead partition {number}")
+    return shard
+
+
 class Replication:
     def __init__(self, node: Host) -> None:
         self.node = node
-        self.partitions: dict[int, Partition] = {}
+        self.partitions: dict[int, Shard] = {}
+        self.homes: dict[int, Home] = {}
+        """Those of them that are homes."""
         self.takeovers = 0
         self.ended: asyncio.Queue[int] = asyncio.Queue()
         """The stripes that have ended. Each comes again and again, until `stripes/ending.py` has deleted its log."""
         self._loop = asyncio.get_running_loop()
-        self._woken: dict[Partition, bool] = {}
+        self._woken: dict[Shard, bool] = {}
         """True if more has changed than the replica itself."""
         self._replies: dict[Session, tuple[float, list[tuple[int, Result, int]]]] = {}
         """With when the first of their parts arrived."""
@@ -110,8 +122,17 @@ class Replication:
         for partition in self.partitions.values():
             partition.close()
         self.partitions.clear()
+        self.homes.clear()
 
-    def wake(self, partition: Partition, wholly: bool = True) -> None:
+    def leading(self, number: int) -> Shard:
+        """A home or a stripe."""
+        return require_leading(self.node.name, number, self.partitions.get(number))
+
+    def leading_stripe(self, number: int) -> StripeShard:
+        shard = self.partitions.get(number)
+        return require_leading(self.node.name, number, shard if isinstance(shard, StripeShard) else None)
+
+    def wake(self, partition: Shard, wholly: bool = True) -> None:
         self._plan_pump()
         self._woken[partition] = wholly or self._woken.get(partition, False)
 
@@ -133,7 +154,7 @@ class Replication:
             if partition.log.synced != partition.seen_synced:
                 self.wake(partition, wholly=False)
 
-    def rejoin(self, partition: Partition, error: Damaged) -> None:
+    def rejoin(self, partition: Shard, error: Damaged) -> None:
         """Cut the log before its damage, and come back as a new incarnation, exactly as after a restart."""
         if self.partitions.get(partition.number) is partition:
             logger.warning("partition %d: %s; fetching the log again from its peers", partition.number, error)
@@ -141,8 +162,13 @@ class Replication:
             partition.log.cut_damaged()
             self._open(partition.replica.route)
 
-    def _open(self, route: Route) -> Partition:
-        partition = self.partitions[route.partition] = Partition(self.node, route)
+    def _open(self, route: Route) -> Shard:
+        partition: Shard
+        if is_stripe(route.partition):
+            partition = StripeShard(self.node, route)
+        else:
+            partition = self.homes[route.partition] = Home(self.node, route)
+        self.partitions[route.partition] = partition
         partition.replica.plan = self.node.view.plans.get(route.partition, partition.replica.plan)
         return partition
 
@@ -180,6 +206,7 @@ class Replication:
                         node.wal.drop(number)
 
     def _stop(self, number: int) -> None:
+        self.homes.pop(number, None)
         if partition := self.partitions.pop(number, None):
             partition.close()
 
@@ -325,7 +352,7 @@ class Replication:
                 size += len(message.snapshot.state) if message.snapshot else 0
         self.node.network.send(peer, bundle)
 
-    async def _ask(self, partition: Partition, request: MetaRequest) -> None:
+    async def _ask(self, partition: Shard, request: MetaRequest) -> None:
         view, witness = self.node.view, None
         try:
             if isinstance(request, SwapRoute):

@@ -19,10 +19,6 @@ class Rounds:
         """A reader is waiting for a round that has not begun."""
         self.switching = 0
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
-        self.failing_since: float | None = None
-        """On a stripe: all its reports since then have failed."""
-        self.parts_failing_since: float | None = None
-        """The same for its parts of steps."""
         self._begun = self._completed = 0
         self._completed_at = float("-inf")
         self._owed_since: float | None = None

@@ -80,7 +80,7 @@ class SavingCheck:
 
     async def _await_sync(self, request: AwaitSync) -> bool:
         node = self._node
-        partition = node.leading(request.partition)
+        partition = node.replication.leading(request.partition)
         leader, after = partition.replica.leader, partition.log.last
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SYNC_S):

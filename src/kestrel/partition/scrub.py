@@ -10,7 +10,7 @@ from typing import NamedTuple
 from kestrel.errors import Damaged
 from kestrel.limits import MIB
 from kestrel.partition.host import Host
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.storage.wal import read_located
 
 REST_S = 10.0
@@ -18,13 +18,13 @@ BYTES_IN_TURN = 4 * MIB
 
 
 class Stretch(NamedTuple):
-    partition: Partition
+    partition: Shard
     run: int
     after: int
     through: int
 
 
-def stretches(partition: Partition, after: int = 0) -> Iterator[Stretch]:
+def stretches(partition: Shard, after: int = 0) -> Iterator[Stretch]:
     log = partition.log
     while (after := max(after, log.base)) < log.last:
         yield (stretch := Stretch(partition, log.run, after, log.boundary(after, BYTES_IN_TURN)))

@@ -42,7 +42,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.workers.fair import PROMPT
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.workers.pool import Lane
 
 TOPS, EXPORTS = "tops", "exports"
@@ -90,7 +90,7 @@ class DirectReads:
         is_unknown = not is_known(partition.timeline, partition.fold, read.query.advertiser)
         return replace(counts, is_unknown=True) if is_unknown else counts
 
-    async def _read(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
+    async def _read(self, partition: Home, read: ReadCounts, began: float) -> Counts:
         query = read.query
         if time.monotonic() > began + REFUSE_AFTER_S:  # After so late a refusal, the gateway would only ask again.
             read = replace(read, haste=read.haste._replace(overdue_s=max(read.haste.overdue_s, REFUSE_AFTER_S)))
@@ -130,9 +130,9 @@ class DirectReads:
         counts, first_began = await self._sharing.run(key, scan)
         return replace(counts, waited_s=counts.waited_s + first_began - began)
 
-    async def _partition_for(self, read: ReadCounts, now: float) -> Partition:
+    async def _partition_for(self, read: ReadCounts, now: float) -> Home:
         """A flood is refused before a slow round. After it, all its reads would be too old, and have to be served."""
-        local, name, end = self._node.partitions.get(read.partition), read.query.advertiser, read.query.edges[-1]
+        local, name, end = self._node.homes.get(read.partition), read.query.advertiser, read.query.edges[-1]
         if read.at_least is not None or local is None or not local.timeline.spread.stripes:
             return await source.partition_for(self._node, read, end)
         waiting = self._awaiting_round.setdefault(name, [])
@@ -166,11 +166,11 @@ class DirectReads:
     def drop_rest(self, _: str, request: DropRest) -> None:
         self._held.drop(request.ticket)
 
-    def _look_up(self, partition: Partition, read: ReadCounts) -> tuple[Layout, list[Exact | None]]:
+    def _look_up(self, partition: Home, read: ReadCounts) -> tuple[Layout, list[Exact | None]]:
         return self._sums.look_up((read.partition, partition.state.feed.revised), partition.timeline, read.query)
 
     async def _small(
-        self, partition: Partition, read: ReadCounts, began: float, layout: Layout, known: list[Exact | None]
+        self, partition: Home, read: ReadCounts, began: float, layout: Layout, known: list[Exact | None]
     ) -> Counts:
         waited_s, mark, query = time.monotonic() - began, source.watermark(partition, read), read.query
         taken, live = snapshot(partition.timeline, partition.fold, query, layout), _live_rows(partition, query)
@@ -187,7 +187,7 @@ class DirectReads:
             text, ranked = await read_files(self._node, partition, "read", (), write_small, taken, exact, read.csv)
         return Counts(mark, text, waited_s, ranked)
 
-    async def _large(self, partition: Partition, read: ReadCounts, began: float, lane: Lane) -> Counts:
+    async def _large(self, partition: Home, read: ReadCounts, began: float, lane: Lane) -> Counts:
         _check_size(_live_rows(partition, read.query), read.query)
         cells = await _copy_cells(partition, read.query)
         waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
@@ -201,7 +201,7 @@ class DirectReads:
         return Counts(mark, first, waited_s, ranked, rest, tag, fields)
 
 
-def _check_view(partition: Partition, query: Query) -> tuple[str, ...]:
+def _check_view(partition: Home, query: Query) -> tuple[str, ...]:
     return check_view(partition.timeline, query.view, query.campaign, query.edges[0], query.edges[-1])
 
 
@@ -211,12 +211,12 @@ def _cells_of(fold: Fold, query: Query, minute: int) -> dict[int, dict[Space, Ce
     return fold.counter.tallies.rows(query.advertiser, minute, minute + 1, query.campaign)
 
 
-def _copy_view(partition: Partition, query: Query) -> list[CopiedWindow]:
+def _copy_view(partition: Home, query: Query) -> list[CopiedWindow]:
     minutes = provisional_minutes(partition.timeline, query) if query.view else ()
     return [source.fold_of(partition).counter.tallies.copy_window(query.view, at, query.advertiser) for at in minutes]
 
 
-async def _copy_cells(partition: Partition, query: Query) -> dict[int, dict[Space, Cells]]:
+async def _copy_cells(partition: Home, query: Query) -> dict[int, dict[Space, Cells]]:
     """Copies large minutes one at a time. Any that change meanwhile are copied again, with the small ones."""
     timeline, feed, cells = partition.timeline, partition.state.feed, dict[int, dict[Space, Cells]]()
     if not (minutes := provisional_minutes(timeline, query)):
@@ -243,13 +243,13 @@ def _is_tiny(read: ReadCounts, live: int, exact: list[Exact]) -> bool:
     return live + sum([len(each.campaigns) for each in parsed]) // SHORTEST_ROW_BYTES <= TINY_ROWS
 
 
-def _may_be_sparse(partition: Partition, query: Query) -> bool:
+def _may_be_sparse(partition: Home, query: Query) -> bool:
     if query.steps is None or query.view or _live_rows(partition, query) > SMALL_ROWS // 4:
         return False
     return calendar.estimate(query.edges[0], query.edges[-1], query.steps[0]) <= SERIES_WINDOWS
 
 
-def _live_rows(partition: Partition, query: Query) -> int:
+def _live_rows(partition: Home, query: Query) -> int:
     start, end = max(query.edges[0], partition.timeline.exact_until), query.edges[-1]
     if partition.fold is None or start >= end:
         return 0

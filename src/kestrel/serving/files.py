@@ -11,7 +11,7 @@ from kestrel.serving.host import Host
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.workers.pool import Lane
 
 logger = logging.getLogger(__name__)
@@ -26,7 +26,7 @@ class Superseded(Unavailable):
 
 
 async def read_files(
-    node: Host, partition: Partition, lane: Lane, files: Iterable[FileRef], job: Callable[..., T], *arguments: Any
+    node: Host, partition: Home, lane: Lane, files: Iterable[FileRef], job: Callable[..., T], *arguments: Any
 ) -> T:
     """Jobs in the `compact` lane write, and so run to their end."""
     try:

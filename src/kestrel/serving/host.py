@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from kestrel.http.api import Api
     from kestrel.log.route import Route
     from kestrel.net.rpc import Network
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.partition.replication import Replication
     from kestrel.settings import Settings
     from kestrel.workers.pool import Workers
@@ -54,7 +54,7 @@ class Host(Protocol):
     view: ClusterView
     network: Network
     leaders: Leaders
-    partitions: dict[int, Partition]
+    homes: dict[int, Home]
     replication: Replication
     workers: Workers
     files: Files
@@ -63,6 +63,6 @@ class Host(Protocol):
     @property
     def closed(self) -> str: ...
 
-    def leading(self, number: int) -> Partition: ...
+    def leading(self, number: int) -> Home: ...
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]: ...

@@ -51,7 +51,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.workers.pool import Lane
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 logger = logging.getLogger(__name__)
 
@@ -174,7 +174,7 @@ async def _still_leads(node: Host, partition: int) -> bool:
     return True
 
 
-def _read(partition: Partition, fetch: Fetch, is_current: bool) -> Draft:
+def _read(partition: Home, fetch: Fetch, is_current: bool) -> Draft:
     """Only a confirmed leader can say that the log has lost the sender's position."""
     if partition.timeline.position < fetch.since and not is_current:
         raise NotLeader(f"this replica has not reached position {fetch.since}")
@@ -366,7 +366,7 @@ async def _load(node: Host, load: Load) -> Loaded:
     return await with_new_snapshots(attempt)
 
 
-async def _scan_top(node: Host, partition: Partition, subject: Subject, start: int, end: int) -> list[Exact] | None:
+async def _scan_top(node: Host, partition: Home, subject: Subject, start: int, end: int) -> list[Exact] | None:
     """The first minutes of a view, or of a large advertiser's top."""
     advertiser, campaign, names, view = astuple(selection_of(subject))
     minute_bytes = (1 + len(names or ())) * SHORTEST_ROW_BYTES

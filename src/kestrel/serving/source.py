@@ -24,7 +24,7 @@ from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.counting.fold import Fold
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 T = TypeVar("T")
 
@@ -127,7 +127,7 @@ def install(node: Host) -> None:
     node.network.handle(Vouch, vouch)
 
 
-async def confirmed(node: Host, number: int, only_leadership: bool = False) -> Partition:
+async def confirmed(node: Host, number: int, only_leadership: bool = False) -> Home:
     """The partition, once it is known to hold everything that was committed before this call."""
     partition = node.leading(number)
     try:
@@ -138,12 +138,12 @@ async def confirmed(node: Host, number: int, only_leadership: bool = False) -> P
     return partition
 
 
-async def partition_for(node: Host, read: Read, end: int) -> Partition:
+async def partition_for(node: Host, read: Read, end: int) -> Home:
     """The local replica, if it may answer `read` for the minutes before `end`."""
     check_open(node)
     if read.at_least is None:
         return await confirmed(node, read.partition)
-    partition = node.partitions.get(read.partition)
+    partition = node.homes.get(read.partition)
     if partition is None or partition.timeline.position < max(1, read.at_least):
         raise Unavailable(f"node {node.name} has not reached cursor {read.at_least}")
     if partition.fold is None and end > partition.timeline.exact_until:
@@ -151,11 +151,11 @@ async def partition_for(node: Host, read: Read, end: int) -> Partition:
     return partition
 
 
-def fold_of(partition: Partition) -> Fold:
+def fold_of(partition: Home) -> Fold:
     return counting(partition.fold)
 
 
-def watermark(partition: Partition, read: Read | None = None) -> Watermark:
+def watermark(partition: Home, read: Read | None = None) -> Watermark:
     check_recalled(partition)
     timeline = partition.timeline
     age_ms = partition.age_ms() if partition.leading and (read is None or read.at_least is None) else None

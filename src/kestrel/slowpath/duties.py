@@ -12,7 +12,7 @@ from kestrel.errors import Damaged, Unavailable
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
@@ -36,13 +36,13 @@ COMPACTION_MARGIN_BYTES = 4096 * MIB
 """Replaced files stay for over a minute, so jobs that each fit can fill a disk together."""
 
 
-async def step(node: Host, partition: Partition, patience: Patience) -> bool:
+async def step(node: Host, partition: Home, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
     with node.workers.scales.attempt("step", partition.number) as scale:
         return await _step(node, partition, patience, scale)
 
 
-async def _step(node: Host, partition: Partition, patience: Patience, scale: float) -> bool:
+async def _step(node: Host, partition: Home, patience: Patience, scale: float) -> bool:
     async with partition.stepping, Unpublished(node) as unpublished:
         bounds, timeline = partition.next_step(scale), partition.timeline
         if bounds is None:
@@ -81,9 +81,7 @@ async def _step(node: Host, partition: Partition, patience: Patience, scale: flo
         return published
 
 
-async def _archive(
-    node: Host, partition: Partition, job: Step, patience: Patience, unpublished: Unpublished
-) -> Cutover:
+async def _archive(node: Host, partition: Home, job: Step, patience: Patience, unpublished: Unpublished) -> Cutover:
     """The files of the result have their copies. The home's part runs beside the stripes', unless it needs theirs."""
 
     async def own_part(job: Step) -> list[Cutover]:
@@ -110,7 +108,7 @@ async def _archive(
     return join(own, parts)
 
 
-async def _seal(node: Host, partition: Partition, job: Step) -> None:
+async def _seal(node: Host, partition: Home, job: Step) -> None:
     """If the step ended a generation of ids, publishes them as a run. One that fails is covered by the next."""
     timeline = partition.timeline
     (after, since), until = timeline.unsealed(), timeline.settings.generation(timeline.exact_until)
@@ -123,7 +121,7 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
         await seal_parts(node, partition, sealing)
 
 
-async def _run_step(node: Host, partition: Partition, job: Step, patience: Patience) -> Cutover:
+async def _run_step(node: Host, partition: Home, job: Step, patience: Patience) -> Cutover:
     while True:
         try:
             run = partial(node.workers.run, "step", run_step, replace(job, loaded=partition.state.take_keys()))
@@ -138,7 +136,7 @@ async def _run_step(node: Host, partition: Partition, job: Step, patience: Patie
             job = job.with_files(partition.timeline, error.minutes)
 
 
-async def compact_once(node: Host, partition: Partition) -> bool:
+async def compact_once(node: Host, partition: Home) -> bool:
     await summaries(partition.timeline.table, worth_a_look, "archive")
     job = plan_compaction(partition.timeline)
     if job is None:
@@ -158,7 +156,7 @@ async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:
         return await node.workers.run("compact", compact, job, scale)
 
 
-async def backfill(node: Host, partition: Partition) -> bool:
+async def backfill(node: Host, partition: Home) -> bool:
     spread = partial(_spread, node, partition, urgency=Urgency.REPAIR)
     dropped, replicas = partition.state.dropped_lists, partition.replica.route.nodes
     if dropped and await partition.propose(missing(partition.timeline, dropped, replicas)):
@@ -168,7 +166,7 @@ async def backfill(node: Host, partition: Partition) -> bool:
         return await backfiller.work(node.files.lost(partition.number))
 
 
-async def expire(node: Host, partition: Partition, awaited: int) -> bool:
+async def expire(node: Host, partition: Home, awaited: int) -> bool:
     """The minutes from `awaited` on stay."""
     earned = int(EXPIRY_SPEED * (node.now().monotonic - partition.expired_at) / 60)
     record = plan_expiry(partition.timeline, awaited, earned)
@@ -194,7 +192,7 @@ def plan_expiry(timeline: Timeline, awaited: int, earned: int) -> Expire | None:
     return record if is_cut or rise >= stride else None
 
 
-async def _spread(node: Host, partition: Partition, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:
+async def _spread(node: Host, partition: Home, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:
     return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes, urgency))
 
 

@@ -7,7 +7,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.files.files import Files
 from kestrel.log.timing import Now
 from kestrel.net.rpc import Network
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.partition.replication import Replication
 from kestrel.workers.pool import Workers
 
@@ -23,4 +23,4 @@ class Host(Protocol):
 
     def now(self) -> Now: ...
 
-    def leading(self, number: int) -> Partition: ...
+    def leading(self, number: int) -> Home: ...

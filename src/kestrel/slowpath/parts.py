@@ -25,7 +25,9 @@ from kestrel.counting.schedule import between
 from kestrel.counting.shares import Share, overlap
 from kestrel.errors import Damaged, KestrelError, Unavailable
 from kestrel.net.parcels import Parcel, Parcels, collect
-from kestrel.partition.partition import STUCK_S, Partition
+from kestrel.partition.home import Home
+from kestrel.partition.shard import STUCK_S
+from kestrel.partition.stripe import StripeShard
 from kestrel.settings import Settings
 from kestrel.slowpath.failures import REPORTED, Failure
 from kestrel.slowpath.host import Host
@@ -39,7 +41,6 @@ from kestrel.timeline.absences import joined
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, SealedStripes
 from kestrel.timeline.revisions import ADVERTISERS
-from kestrel.timeline.stripes import is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
 
@@ -237,7 +238,7 @@ def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
     )
 
 
-async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
+async def seal_parts(node: Host, partition: Home, own: Sealing) -> None:
     """Publishes a run for each stripe that has enough ids. `own` is what the home seals."""
     timeline, requests = partition.timeline, []
     for index, number in _standing(node, timeline):
@@ -252,7 +253,7 @@ async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
 
 
 @contextmanager
-def _giving_way_if_stuck(*stripes: Partition) -> Iterator[None]:
+def _giving_way_if_stuck(*stripes: StripeShard) -> Iterator[None]:
     timers = [asyncio.get_running_loop().call_later(STUCK_S, each.shun) for each in stripes]
     try:
         yield
@@ -261,24 +262,24 @@ def _giving_way_if_stuck(*stripes: Partition) -> Iterator[None]:
             timer.cancel()
 
 
-async def _answer_part(node: Host, patience: WeakKeyDictionary[Partition, Patience], request: RunPart) -> PartDone:
+async def _answer_part(node: Host, patience: WeakKeyDictionary[StripeShard, Patience], request: RunPart) -> PartDone:
     """Every step waits for it, so a leader whose parts keep failing, or never end, gives way."""
-    partition = node.leading(request.step.partition)
-    rounds, began, done = partition.rounds, node.now().monotonic, PartDone()
+    partition = node.replication.leading_stripe(request.step.partition)
+    failing_since, began, done = partition.failing_since, node.now().monotonic, PartDone()
     try:
         with _giving_way_if_stuck(partition):
             done = await _run_part(node, partition, patience.setdefault(partition, Patience()), request)
         return done
     finally:
         if done.cutover:
-            rounds.parts_failing_since = None
+            failing_since.parts = None
         elif not done.older_minutes:
-            rounds.parts_failing_since = rounds.parts_failing_since or began
-            if partition.leading and node.now().monotonic > rounds.parts_failing_since + FAILING_S:
+            failing_since.parts = failing_since.parts or began
+            if partition.leading and node.now().monotonic > failing_since.parts + FAILING_S:
                 partition.shun()
 
 
-async def _run_part(node: Host, partition: Partition, patience: Patience, request: RunPart) -> PartDone:
+async def _run_part(node: Host, partition: StripeShard, patience: Patience, request: RunPart) -> PartDone:
     step = request.step
     async with partition.stepping:
         state, archived = partition.state, partition.timeline.archived
@@ -303,7 +304,7 @@ async def _run_part(node: Host, partition: Partition, patience: Patience, reques
 
 
 async def _count_for_home(node: Host, parcels: Parcels, request: CountShares) -> Counted:
-    stripes = (each for each in node.replication.partitions.values() if each.leading and is_stripe(each.number))
+    stripes = (each for each in node.replication.partitions.values() if each.leading and isinstance(each, StripeShard))
     with _giving_way_if_stuck(*stripes):  # They share one worker.
         reply, more = await _count(node, request)
     return replace(reply, more=parcels.hold(more)) if more else reply
@@ -329,6 +330,6 @@ def count_shares(store: FileStore, job: CountShares) -> list[bytes]:
 
 
 async def _seal(node: Host, request: SealPart) -> PartSealed:
-    nodes = node.leading(request.sealing.partition).replica.route.nodes
+    nodes = node.replication.leading_stripe(request.sealing.partition).replica.route.nodes
     run = await node.workers.run("step", seal_ids, request.sealing)
     return PartSealed(run and replace(run, file=replace(run.file, holders=nodes)))

@@ -18,7 +18,7 @@ from kestrel.archive.series import Sum
 from kestrel.archive.tally import uncounted, write_blocks
 from kestrel.counting.epoch import Schedule
 from kestrel.files.transfer import Urgency
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.backfill import count_the_rest, reindex
 from kestrel.slowpath.compaction import Job, compact
 from kestrel.slowpath.host import Host
@@ -49,7 +49,7 @@ class Relister:
         """The given-up files of which the replicas have been given verified copies."""
         self._pause_s = self._due_at = 0.0
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         """A duty. A copy is spread at once, since it may have to wait for a replay or for the end of an upgrade."""
         timeline, given_up = partition.timeline, partition.timeline.given_up()
         self._safe &= given_up.keys()
@@ -78,7 +78,7 @@ def _is_ready(timeline: Timeline, name: str) -> bool:
     return may_relist(timeline, [name]) and not (own and any(each.overlaps(own.start, own.end) for each in awaited))
 
 
-async def _relist(node: Host, partition: Partition, files: list[FileRef]) -> bool:
+async def _relist(node: Host, partition: Home, files: list[FileRef]) -> bool:
     """Some archives, or one block."""
     timeline = partition.timeline
     node.files.require_room(sum(file.size for file in files))
@@ -93,7 +93,7 @@ async def _relist(node: Host, partition: Partition, files: list[FileRef]) -> boo
 class Relisting:
     """One attempt."""
 
-    def __init__(self, node: Host, partition: Partition, unpublished: Unpublished) -> None:
+    def __init__(self, node: Host, partition: Home, unpublished: Unpublished) -> None:
         self._node, self._partition, self._unpublished = node, partition, unpublished
 
     async def write(self, job: Callable[..., Sequence[FileRef]], *arguments: Any) -> Sequence[FileRef]:

@@ -16,7 +16,7 @@ from kestrel.counting.shares import overlap
 from kestrel.errors import KestrelError
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.carving import Carved, Search, carve, meet
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.relisting import Relisting
@@ -62,7 +62,7 @@ class Salvager:
         self._pause_s = self._due_at = 0.0
         self._in_vain: set[object] = set()
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         """A duty."""
         timeline = partition.timeline
         if not timeline.absent:
@@ -80,7 +80,7 @@ class Salvager:
         finally:
             self._due_at = node.now().monotonic + self._pause_s
 
-    async def _replace(self, node: Host, partition: Partition, lost: list[FileRef], strays: list[FileRef]) -> bool:
+    async def _replace(self, node: Host, partition: Home, lost: list[FileRef], strays: list[FileRef]) -> bool:
         """The given-up ones among them are sought too. If that fails, the others are sought without them."""
         if search := _search_for(partition.timeline, lost, strays):
             async with Unpublished(node) as unpublished:
@@ -91,7 +91,7 @@ class Salvager:
         return any([await self._replace(node, partition, group, strays) for group in groups])
 
 
-async def _strays(node: Host, partition: Partition) -> list[FileRef]:
+async def _strays(node: Host, partition: Home) -> list[FileRef]:
     """The bucket's archives that the log doesn't list. A bucket that fails holds up no search of the disks."""
     replicator = node.files.replicators.get(partition.number)
     with contextlib.suppress(BucketTrouble):
@@ -140,7 +140,7 @@ def _search_for(timeline: Timeline, lost: list[FileRef], strays: list[FileRef]) 
 class _Replacement:
     """One attempt at a group of lost archives. Their absences then end as if copies had been put back."""
 
-    def __init__(self, node: Host, partition: Partition, search: Search, unpublished: Unpublished) -> None:
+    def __init__(self, node: Host, partition: Home, search: Search, unpublished: Unpublished) -> None:
         self._node, self._partition, self._search, self._unpublished = node, partition, search, unpublished
 
     async def run(self, in_vain: set[object]) -> bool:

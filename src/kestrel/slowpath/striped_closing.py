@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from kestrel.fastpath.striped_counts import merge
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.parts import count_striped
 from kestrel.slowpath.step import Step
@@ -11,7 +11,7 @@ from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
 
 
-async def count_closing(node: Host, partition: Partition, step: Step, written: Sequence[FileRef]) -> tuple[bytes, ...]:
+async def count_closing(node: Host, partition: Home, step: Step, written: Sequence[FileRef]) -> tuple[bytes, ...]:
     """Counts their archives. If one is absent, it takes the sum of the rounds, which counted the same events."""
     timeline, closing = partition.timeline, range(step.closed_until, step.close_until)
     try:

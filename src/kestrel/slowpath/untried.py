@@ -10,7 +10,7 @@ from kestrel.archive.scan import END_OF_LOG, Selection
 from kestrel.counting.epoch import IDENTITY, Exemption, Schedule
 from kestrel.counting.guarded import CAP, DefinitionFailed
 from kestrel.counting.schedule import epoch_ranges
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.blame import LateRecordsFailed
 from kestrel.slowpath.replay import screen_batches
@@ -44,12 +44,12 @@ def exempting(timeline: Timeline, found: Iterable[tuple[int, Exemption]]) -> Exe
     return ExemptLogged(timeline.archived, timeline.switched, tuple(dict.fromkeys(found)))
 
 
-def exempt(partition: Partition, found: Found) -> None:
+def exempt(partition: Shard, found: Found) -> None:
     if found:
         append_unserved(partition, exempting(partition.timeline, found))
 
 
-def append_unserved(partition: Partition, record: Record) -> None:
+def append_unserved(partition: Shard, record: Record) -> None:
     """If this replica leads. Without a fast path, it can't `propose`."""
     if (leader := partition.replica.leader) and leader.accepting(now := partition.node.now()):
         leader.append(now, leader.stamp(now), readable(record, partition.timeline.level))

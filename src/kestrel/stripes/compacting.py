@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.compaction import Job, plan_for_stripes, worth_a_look
 from kestrel.slowpath.duties import run_compaction
 from kestrel.slowpath.parts import JOB_TIMEOUT_S, call_stripe
@@ -46,7 +46,7 @@ def install(node: Host) -> None:
     node.network.handle(CopyMerged, partial(_copy, node))
 
 
-async def compact_stripes(node: Host, partition: Partition) -> bool:
+async def compact_stripes(node: Host, partition: Home) -> bool:
     """A duty. No stripe waits for another's long job, and one's failure does not waste the others' work."""
     timeline, running = partition.timeline, dict[int, asyncio.Task[bool]]()
     failures: list[BaseException] = []
@@ -70,7 +70,7 @@ async def compact_stripes(node: Host, partition: Partition) -> bool:
     return False
 
 
-async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) -> bool:
+async def _have_merged(node: Host, partition: Home, stripe: int, job: Job) -> bool:
     """The home learns the new files' names before they are copied, so that it tells no holder that they are garbage."""
     timeline = partition.timeline
     timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
@@ -84,7 +84,7 @@ async def _have_merged(node: Host, partition: Partition, stripe: int, job: Job) 
 
 
 async def _compact(node: Host, request: Compact) -> Rewrite:
-    node.leading(request.stripe)
+    node.replication.leading_stripe(request.stripe)
     rewrite = await run_compaction(node, request.job, request.held_bytes)
     if request.copies_later:
         return rewrite
@@ -93,5 +93,5 @@ async def _compact(node: Host, request: Compact) -> Rewrite:
 
 async def _copy(node: Host, request: CopyMerged) -> tuple[FileRef, ...]:
     """A failure deletes nothing, since a repeat of the request may have succeeded."""
-    nodes = node.leading(request.stripe).replica.route.nodes
+    nodes = node.replication.leading_stripe(request.stripe).replica.route.nodes
     return tuple(await node.files.spread(request.files, nodes, Urgency.REPAIR))

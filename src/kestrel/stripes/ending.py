@@ -98,7 +98,7 @@ class _Call:
 
 
 async def _save(node: Host, request: SendAgain) -> Result:
-    node.leading(request.part.partition)
+    node.replication.leading(request.part.partition)
     node.replication.submit(call := _Call(), Submit([request.part]))
     return await call.result
 

@@ -14,15 +14,14 @@ from kestrel.cluster import layouts
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.log.timing import Now
+from kestrel.partition.home import Home
 from kestrel.partition.intake import SCREENED_BYTES
-from kestrel.partition.partition import Partition
 from kestrel.partition.screen import may_screen
 from kestrel.slowpath.lost_files import fold_without
 from kestrel.slowpath.parts import all_of
 from kestrel.stripes import rules
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import STRETCH_BYTES, AskStretch, Report, RulesVersion
-from kestrel.stripes.survivors import is_survivor
 from kestrel.timeline.records import Announced, Gathered, Passed, Released
 from kestrel.timeline.stripes import Seat, Stamp, Stretch
 from kestrel.timeline.timeline import Timeline
@@ -56,7 +55,7 @@ class _Told(NamedTuple):
 class Gatherer:
     """One leadership's."""
 
-    def __init__(self, node: Host, partition: Partition) -> None:
+    def __init__(self, node: Host, partition: Home) -> None:
         self._node, self._partition, self._rounds = node, partition, partition.rounds
         self._round = partition.timeline.position, 0
         self._busy_s = self._busy_until = 0.0
@@ -138,7 +137,7 @@ class Gatherer:
     def _request(self, seat: Seat) -> AskStretch:
         timeline = self._partition.timeline
         spread, stripe = timeline.spread, copy(seat.stripe)
-        stripe.broken |= is_survivor(self._partition, stripe)
+        stripe.broken |= self._partition.is_survivor(stripe)
         barrier, told = spread.announced or spread.barrier, self._told.get(stripe.number, _Told())
         (version, extracted), released = self._current_rules(), released_to(timeline, seat)
         return AskStretch(

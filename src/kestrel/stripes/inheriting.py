@@ -5,7 +5,7 @@ import asyncio
 from kestrel.counting.fold import Fold
 from kestrel.fastpath.rebuild import short_turns
 from kestrel.fastpath.runs import fetch_runs
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.stripes.host import Host
 from kestrel.stripes.loading import Loader, Work
 
@@ -13,7 +13,7 @@ from kestrel.stripes.loading import Loader, Work
 class Inheritance:
     """The ids lie in a fold of their own, since a thread adds them. Discard it if a call raises."""
 
-    def __init__(self, node: Host, home: Partition) -> None:
+    def __init__(self, node: Host, home: Home) -> None:
         self._node, self._home = node, home
         self._fold, self._refolded = Fold(home.timeline.settings), home.timeline.refolded
         self._loader = Loader(node, home.number, self._fold, _in_thread)

@@ -10,7 +10,7 @@ from msgspec import Struct
 from kestrel.errors import Unavailable
 from kestrel.fastpath.striped_counts import Piece, Sum
 from kestrel.net.parcels import Parcel, Parcels, collect
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.untried import append_unserved
 from kestrel.stripes.host import Host
 from kestrel.timeline.records import Recounted
@@ -40,7 +40,7 @@ def install(node: Host, parcels: Parcels) -> None:
     node.network.handle(AskSum, partial(_lend, node, parcels))
 
 
-async def regain_sums(node: Host, partition: Partition) -> None:
+async def regain_sums(node: Host, partition: Home) -> None:
     """Raises `Unavailable` if no replica has one. A leader has it counted again from the stripes' archives instead."""
     striped, timeline = partition.state.striped, partition.timeline
     for is_pending in False, True:
@@ -53,7 +53,7 @@ async def regain_sums(node: Host, partition: Partition) -> None:
                     raise Unavailable("no other replica has yet given it the counts of its stripes")
 
 
-async def _borrow(node: Host, partition: Partition, is_pending: bool, own: Sum) -> None:
+async def _borrow(node: Host, partition: Home, is_pending: bool, own: Sum) -> None:
     """It asks all replicas at once, so that a paused one costs no time."""
     timeline = partition.timeline
     request = AskSum(partition.number, is_pending, timeline.position)
@@ -75,7 +75,7 @@ async def _borrow(node: Host, partition: Partition, is_pending: bool, own: Sum) 
 
 
 async def _lend(node: Host, parcels: Parcels, request: AskSum) -> Lent | None:
-    partition = node.replication.partitions.get(request.partition)
+    partition = node.replication.homes.get(request.partition)
     if partition is None or not await _reaches(partition, request.at_least):
         return None
     if (own := partition.state.striped.of(request.is_pending)).is_missing:
@@ -85,7 +85,7 @@ async def _lend(node: Host, parcels: Parcels, request: AskSum) -> Lent | None:
     return Lent(partition.timeline.position, starts, ends, parcels.hold([each.packed for each in pieces]))
 
 
-async def _reaches(partition: Partition, position: int) -> bool:
+async def _reaches(partition: Home, position: int) -> bool:
     """It waits for as long as the replica goes on applying entries."""
     while partition.timeline.position < position:
         if not await _changes(lambda: partition.state.position):

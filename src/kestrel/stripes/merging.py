@@ -12,7 +12,7 @@ LOOK_EVERY_S = 2.0
 async def keep_merged(node: Host) -> None:
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
-        for partition in list(node.replication.partitions.values()):
+        for partition in list(node.replication.homes.values()):
             for counts in partition.state.striped.current, partition.state.striped.pending:
                 if counts.needs_merging:
                     with partition.trouble.attempt(DUTY):

@@ -10,7 +10,7 @@ from xxhash import xxh32_intdigest
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
 from kestrel.counting.guarded import DefinitionFailed
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.lost_files import fold_without
 from kestrel.slowpath.parts import count_striped
@@ -25,7 +25,7 @@ RECORD_ROWS, RECORD_BYTES = 32_768, 3 << 20
 """Every replica of the home loads a record's rows in one turn of its loop."""
 
 
-async def recount_stripes(node: Host, partition: Partition) -> bool:
+async def recount_stripes(node: Host, partition: Home) -> bool:
     """A duty. It does one minute at a time."""
     timeline, spread = partition.timeline, partition.timeline.spread
     if is_pending := spread.current.is_whole:

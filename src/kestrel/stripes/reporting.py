@@ -15,8 +15,8 @@ from kestrel.errors import Damaged, Invalid, NotLeader, Unavailable, Unconfirmed
 from kestrel.fastpath.stripe import StripeState
 from kestrel.limits import MIB
 from kestrel.log.entry import Entry
-from kestrel.partition.home_clock import HomeClock
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
+from kestrel.partition.stripe import StripeShard
 from kestrel.slowpath.failures import Failure
 from kestrel.slowpath.untried import append_unserved
 from kestrel.storage.store import Unfetchable
@@ -40,15 +40,15 @@ class Reporter:
 
     def __init__(self, node: Host) -> None:
         self._node, self._counting = node, asyncio.Lock()
-        self._rules: WeakKeyDictionary[Partition, Rules] = WeakKeyDictionary()
-        self._latest: WeakKeyDictionary[Partition, tuple[AskStretch, asyncio.Task[Report | Unavailable]]] = (
+        self._rules: WeakKeyDictionary[StripeShard, Rules] = WeakKeyDictionary()
+        self._latest: WeakKeyDictionary[StripeShard, tuple[AskStretch, asyncio.Task[Report | Unavailable]]] = (
             WeakKeyDictionary()
         )
         node.network.handle(AskStretch, self._answer)
 
     async def _answer(self, request: AskStretch) -> Report:
         """A repeated question gets the first one's answer, since screening a stretch may take long."""
-        partition = self._node.leading(request.stripe.number)
+        partition = self._node.replication.leading_stripe(request.stripe.number)
         if (latest := self._latest.get(partition)) is None or latest[0] != request:
             latest = self._latest[partition] = request, self._node.spawn(self._outcome(partition, request))
         if isinstance(outcome := await asyncio.shield(latest[1]), Unavailable):
@@ -56,8 +56,8 @@ class Reporter:
             raise outcome
         return outcome
 
-    async def _outcome(self, partition: Partition, request: AskStretch) -> Report | Unavailable:
-        rounds, troubles, began = partition.rounds, partition.trouble, self._node.now().monotonic
+    async def _outcome(self, partition: StripeShard, request: AskStretch) -> Report | Unavailable:
+        failing_since, troubles, began = partition.failing_since, partition.trouble, self._node.now().monotonic
         outcome: Report | Unavailable
         try:
             outcome = await self._work(partition, request)
@@ -65,8 +65,8 @@ class Reporter:
             outcome = NotLeader(str(error))
         except Exception as error:
             troubles.note(DUTY, error)
-            rounds.failing_since = rounds.failing_since or began
-            if self._node.now().monotonic > rounds.failing_since + FAILING_S and not isinstance(error, StillOpening):
+            failing_since.reports = failing_since.reports or began
+            if self._node.now().monotonic > failing_since.reports + FAILING_S and not isinstance(error, StillOpening):
                 partition.give_way(f"this node could not report to its partition, so it lets others lead: {error}")
             if isinstance(error, Unfetchable):
                 return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
@@ -76,23 +76,21 @@ class Reporter:
                 return Report(Stretch(partition.number, 0, 0), failure=Failure(cause), hopeless=hopeless)
             return Unavailable(cause)
         troubles.clear(DUTY)
-        rounds.failing_since = None
+        failing_since.reports = None
         return outcome
 
-    async def _work(self, partition: Partition, request: AskStretch) -> Report:
-        if not isinstance(state := partition.state, StripeState):
-            raise Invalid(f"log {partition.number} is not a stripe")
+    async def _work(self, partition: StripeShard, request: AskStretch) -> Report:
         asked_at = self._node.now().monotonic
-        broken = await _follow(partition, state, request)
+        broken = await _follow(partition, request)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(asked_at + HOLD_S - self._node.now().monotonic):
                 await partition.intake.pass_on(asked_at)
-        report = await _report(partition, state, request, await self._rules_for(partition, request), broken)
-        if isinstance(clock := partition.replica.watch, HomeClock) and (times := clock.relay(request.senders_until)):
+        report = await _report(partition, request, await self._rules_for(partition, request), broken)
+        if times := partition.clock.relay(request.senders_until):
             return replace(report, senders_times=times)
         return report
 
-    async def _rules_for(self, partition: Partition, request: AskStretch) -> Rules:
+    async def _rules_for(self, partition: StripeShard, request: AskStretch) -> Rules:
         rules = self._rules.get(partition)
         if rules is None or rules.version != request.rules_version:
             if not request.rules:
@@ -109,32 +107,33 @@ class Reporter:
         return rules
 
 
-async def _follow(partition: Partition, state: StripeState, request: AskStretch) -> bool:
+async def _follow(partition: StripeShard, request: AskStretch) -> bool:
     """Logs the home's news, and confirms the leadership. Returns whether the stripe is broken."""
-    stripe, following, loss = request.stripe, state.following, partition.replica.route.loss
+    state, stripe, loss = partition.state, request.stripe, partition.replica.route.loss
+    following = state.following
     broken = stripe.broken or bool(loss and loss.accepted_term) or state.timeline.has_lost(stripe.gathered)
     if request.released and request.released.stamp > following.stamp:
-        _release(partition, state, request.released)
+        _release(partition, request.released)
     barrier = replace(request.barrier, accepting=request.barrier.accepting and not broken)
     is_current = barrier.position == following.barrier.position
     if barrier.position > following.barrier.position or (is_current and barrier.accepting != following.accepting):
         await partition.propose(Adopted(barrier), max(1, stripe.planned - partition.log.last))
     else:
-        await partition.confirm()
-    if isinstance(clock := partition.replica.watch, HomeClock):
-        clock.heard = max(clock.heard, barrier.time, request.time)
+        await partition.confirm_leadership()
+    partition.clock.heard = max(partition.clock.heard, barrier.time, request.time)
     partition.node.replication.wake(partition, wholly=False)
     state.gathered = max(state.gathered, stripe.gathered)
     return broken
 
 
-def _release(partition: Partition, state: StripeState, released: Released) -> None:
+def _release(partition: StripeShard, released: Released) -> None:
     """Nothing waits for it. The home repeats it until it has taken effect."""
-    end = state.mark_at(released.through)
+    end = partition.state.mark_at(released.through)
     append_unserved(partition, replace(released, through=end.position, through_time=end.time))
 
 
-async def _report(partition: Partition, state: StripeState, request: AskStretch, rules: Rules, broken: bool) -> Report:
+async def _report(partition: StripeShard, request: AskStretch, rules: Rules, broken: bool) -> Report:
+    state = partition.state
     if state.refolded < request.refolded:
         state.fold = None
         partition.node.replication.wake(partition)
@@ -173,9 +172,9 @@ async def _report(partition: Partition, state: StripeState, request: AskStretch,
     return replace(report, stretch=stretch, counts=counts.current, pending=counts.pending)
 
 
-def _may_suspend(partition: Partition, request: AskStretch, rule: str) -> bool:
+def _may_suspend(partition: StripeShard, request: AskStretch, rule: str) -> bool:
     """It fails here whatever the event. A second node must have found the same, if any can try."""
-    node, since = partition.node, partition.rounds.failing_since
+    node, since = partition.node, partition.failing_since.reports
     is_unrelieved = since is not None and node.now().monotonic > since + UNRELIEVED_S
     return is_unrelieved or any(name == rule and other != node.name for name, other in request.hopeless)
 
@@ -185,7 +184,7 @@ def stretch_limit(state: StripeState, request: AskStretch) -> int:
     return state.following.adopted if request.is_announced else state.position
 
 
-def entries_of_events(partition: Partition, after: int, through: int) -> Iterator[Entry]:
+def entries_of_events(partition: Shard, after: int, through: int) -> Iterator[Entry]:
     while after < through:
         try:
             entries = partition.log.read(after + 1, MIB)

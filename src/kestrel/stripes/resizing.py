@@ -13,7 +13,7 @@ from kestrel.cluster.layouts import CheckSpreading, Layout
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.identities import own_ranges
 from kestrel.errors import Conflict, Unavailable
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.slowpath.parts import all_of
 from kestrel.stripes import survivors
 from kestrel.stripes.host import Host
@@ -61,7 +61,7 @@ class Resizer:
         self._patience_s = WARMING_S
         self._broken_since = math.inf
 
-    async def work(self, node: Host, partition: Partition) -> bool:
+    async def work(self, node: Host, partition: Home) -> bool:
         """A duty."""
         spread, plan = partition.timeline.spread, partition.timeline.spread.resize
         inheritance, self._inheritance = self._inheritance, None
@@ -115,12 +115,12 @@ class Resizer:
         self._inheritance = inheritance
         return has_drained
 
-    def _falls_back(self, partition: Partition, is_broken: bool) -> bool:
+    def _falls_back(self, partition: Home, is_broken: bool) -> bool:
         now = partition.node.now().monotonic
         self._broken_since = min(self._broken_since, now) if is_broken else math.inf
         return now > self._broken_since + REPLACING_S and not partition.timeline.spread.is_draining
 
-    def _is_overdue(self, partition: Partition, plan: Resize) -> bool:
+    def _is_overdue(self, partition: Home, plan: Resize) -> bool:
         """A planned stripe that has lost its quorum would never be ready, and holds nothing that is worth repairing."""
         now = partition.node.now().monotonic
         if partition.resizing.is_warm(plan.stripes, now) or plan.draining or self._awaited[0] is not plan:
@@ -130,7 +130,7 @@ class Resizer:
         return is_overdue
 
 
-async def _shorten_backlog(partition: Partition, inheritance: Inheritance) -> bool:
+async def _shorten_backlog(partition: Home, inheritance: Inheritance) -> bool:
     """Returns whether the step in the pause of a return to one log would now be about as short as it can be."""
     timeline, last_took_s = partition.timeline, math.inf
     await inheritance.load()
@@ -146,7 +146,7 @@ async def _shorten_backlog(partition: Partition, inheritance: Inheritance) -> bo
 
 
 async def _open(
-    partition: Partition,
+    partition: Home,
     plan: Resize,
     inheritance: Inheritance | None = None,
     is_wanted: Callable[[], bool] = lambda: True,
@@ -168,7 +168,7 @@ async def _open(
 
 
 async def _open_after_a_step(
-    partition: Partition, plan: Resize, inheritance: Inheritance | None, is_wanted: Callable[[], bool]
+    partition: Home, plan: Resize, inheritance: Inheritance | None, is_wanted: Callable[[], bool]
 ) -> bool:
     """A home must be able to build its fold without other logs, and a broken stripe's log can't be relied on."""
     spread = partition.timeline.spread
@@ -185,7 +185,7 @@ async def _open_after_a_step(
     return has_opened
 
 
-def _wanted(node: Host, partition: Partition) -> int:
+def _wanted(node: Host, partition: Home) -> int:
     wished = min(layouts.wish(node.view.documents, partition.number).stripes, MOST_STRIPES)
     if not wished or node.closed or node.now().monotonic < partition.resizing.unspread_until:
         return 0
@@ -202,7 +202,7 @@ def _joins_ids(epoch: Epoch) -> bool:
     return bool(own_ranges([(0, epoch)], 0))
 
 
-def make_room_for(partition: Partition, epoch: Epoch) -> None:
+def make_room_for(partition: Home, epoch: Epoch) -> None:
     """Raises while the partition has stripes that the epoch can't be counted with, and has them gathered."""
     spread = partition.timeline.spread
     if (spread.stripes or spread.resize) and _joins_ids(epoch):
@@ -210,7 +210,7 @@ def make_room_for(partition: Partition, epoch: Epoch) -> None:
         raise Unavailable(f"epoch {epoch.number} defines duplicates itself, so the partition first returns to one log")
 
 
-async def publish(node: Host, partition: Partition) -> bool:
+async def publish(node: Host, partition: Home) -> bool:
     """A duty. Logs are deleted on the word of this document, so what it says must first be witnessed."""
     if _successor(partition, layouts.read(node.view.documents, partition.number)) is None:
         return False
@@ -221,7 +221,7 @@ async def publish(node: Host, partition: Partition) -> bool:
     return False
 
 
-def _successor(partition: Partition, stored: Layout) -> Layout | None:
+def _successor(partition: Home, stored: Layout) -> Layout | None:
     """None if there is nothing new to say, or not yet."""
     if not survivors.are_accounted_for(partition, stored):
         return None
@@ -234,6 +234,6 @@ def _successor(partition: Partition, stored: Layout) -> Layout | None:
     return layout if layout.version > stored.version and layout != replace(stored, version=layout.version) else None
 
 
-async def _stored(node: Host, partition: Partition) -> tuple[Layout, int]:
+async def _stored(node: Host, partition: Home) -> tuple[Layout, int]:
     value, revision = await node.view.read(f"{layouts.LAYOUTS}{partition.number}")
     return layouts.decode(value), revision

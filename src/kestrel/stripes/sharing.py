@@ -15,7 +15,7 @@ from kestrel.cluster import layouts
 from kestrel.errors import KestrelError
 from kestrel.fastpath.runs import fetch_runs
 from kestrel.limits import MIB
-from kestrel.partition.partition import Partition
+from kestrel.partition.stripe import StripeShard
 from kestrel.stripes.host import Host
 from kestrel.timeline.files import RunRef
 from kestrel.timeline.stripes import home_of
@@ -28,7 +28,7 @@ PATIENCE_S, SLOWEST_BYTES_PER_S = 1.0, 100 * MIB
 AGAIN_S = 0.1
 
 
-async def fetch_among_planned(node: Host, stripe: Partition, runs: Sequence[RunRef]) -> None:
+async def fetch_among_planned(node: Host, stripe: StripeShard, runs: Sequence[RunRef]) -> None:
     """Gets what it can, one file at a time. For each large run, one node asks its holders, and the others ask that."""
     planned, name = layouts.read(node.view.documents, home_of(stripe.number)).planned, stripe.node.name
     folding = {each for number in planned if (plan := node.view.plans.get(number)) for each in plan.nodes[:2]}

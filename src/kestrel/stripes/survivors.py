@@ -16,19 +16,15 @@ from kestrel.errors import Unavailable
 from kestrel.timeline.stripes import Stripe, stripe_number
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 
-def is_survivor(home: Partition, stripe: Stripe) -> bool:
-    return home.is_survivor(stripe)
-
-
-def is_unsound(home: Partition, stripe: Stripe) -> bool:
+def is_unsound(home: Home, stripe: Stripe) -> bool:
     """It is broken, or the next round will say so."""
-    return stripe.broken or is_survivor(home, stripe)
+    return stripe.broken or home.is_survivor(stripe)
 
 
-def forgotten(home: Partition, published: Layout) -> tuple[int, ...]:
+def forgotten(home: Home, published: Layout) -> tuple[int, ...]:
     """The oldest of the published layout's sets of stripes that the home may have opened in its lost records."""
     if published.version >= home.lost_until:
         return ()
@@ -39,12 +35,12 @@ def forgotten(home: Partition, published: Layout) -> tuple[int, ...]:
     return next((each for each in published.sets if each and (each == planned or each[0] > last)), ())
 
 
-def are_accounted_for(home: Partition, published: Layout) -> bool:
+def are_accounted_for(home: Home, published: Layout) -> bool:
     """Until then the layout must stay. It is all that names the forgotten stripes, and has their logs placed."""
     return not (home.has_unheard_survivors or forgotten(home, published))
 
 
-def check_recalled(home: Partition) -> None:
+def check_recalled(home: Home) -> None:
     """Raises until a round has heard them all. Until then, `as_of` may pass over events that they have saved."""
     if not home.lost_until:
         return

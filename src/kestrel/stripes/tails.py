@@ -15,7 +15,8 @@ from kestrel.counting.shares import Share, overlap
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.log.entry import Entry
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
+from kestrel.partition.shard import Shard
 from kestrel.settings import Settings
 from kestrel.slowpath.step import SLICE_BYTES
 from kestrel.slowpath.tail import gather
@@ -52,7 +53,7 @@ class TailDivision(Struct, frozen=True):
     shares: int
 
 
-def cut(home: Partition, end: int) -> None:
+def cut(home: Home, end: int) -> None:
     """Adds cuts up to that position."""
     state, resizing = home.state, home.resizing
     cuts = resizing.cuts = [each for each in resizing.cuts if each > state.timeline.archived]
@@ -61,7 +62,7 @@ def cut(home: Partition, end: int) -> None:
         resizing.cut_at = home.node.now().monotonic
 
 
-def pieces(home: Partition, share: Share, after: int, end: int) -> list[Piece]:
+def pieces(home: Home, share: Share, after: int, end: int) -> list[Piece]:
     """Those that hold the share's unarchived impressions at the positions (after, end]."""
     timeline, found = home.timeline, list[Piece]()
     for era in *timeline.spread.retiring, timeline.spread.present:
@@ -72,13 +73,13 @@ def pieces(home: Partition, share: Share, after: int, end: int) -> list[Piece]:
     return found
 
 
-def _of_home(home: Partition, edges: Sequence[int]) -> Iterator[Piece]:
+def _of_home(home: Home, edges: Sequence[int]) -> Iterator[Piece]:
     for after, through in pairwise(edges):
         last = home.state.last_events_by(through)
         yield Piece(through, [Tail(home.number, after, last)] if after < last else [], [Gap(None, after, through)])
 
 
-def _of_stripes(home: Partition, era: Era, share: Share, edges: Sequence[int]) -> Iterator[Piece]:
+def _of_stripes(home: Home, era: Era, share: Share, edges: Sequence[int]) -> Iterator[Piece]:
     rounds, count = home.timeline.spread.rounds_of(era), len(era.stripes)
     indexes = [index for index in range(count) if overlap((index, count), share)]
     for after, through in pairwise(edges):
@@ -92,7 +93,7 @@ def _of_stripes(home: Partition, era: Era, share: Share, edges: Sequence[int]) -
         yield piece
 
 
-def bounds(partition: Partition, tail: Tail) -> tuple[int, int]:
+def bounds(partition: Shard, tail: Tail) -> tuple[int, int]:
     """Where the tail's entries begin and end on this replica. Those that an operator has given up are left out."""
     lost, is_behind = partition.timeline.lost, partition.timeline.position < partition.replica.route.start
     after, through = (next((low for low, high in lost if low < end < high), end) for end in (tail.after, tail.through))

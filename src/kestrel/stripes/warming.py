@@ -15,9 +15,9 @@ from kestrel.counting.fold import Fold
 from kestrel.errors import NotFound, NotLeader, Unavailable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs
-from kestrel.fastpath.stripe import StripeState
 from kestrel.log.route import Route
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
+from kestrel.partition.stripe import StripeShard
 from kestrel.settings import Settings
 from kestrel.slowpath.lost_files import fold_without
 from kestrel.storage.store import Unfetchable, with_files
@@ -109,7 +109,7 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
     return _history(node.leading(partition.number), request)
 
 
-def _known_until(partition: Partition) -> int:
+def _known_until(partition: Home) -> int:
     """How far planned stripes may load. What a broken stripe has not archived may yet turn out to be lost."""
     timeline = partition.timeline
     if any(is_unsound(partition, each) for each in timeline.spread.stripes):
@@ -117,7 +117,7 @@ def _known_until(partition: Partition) -> int:
     return partition.state.last_events_by(timeline.position)
 
 
-def _history(partition: Partition, request: AskHistory) -> History:
+def _history(partition: Home, request: AskHistory) -> History:
     timeline, spread, resizing = partition.timeline, partition.timeline.spread, partition.resizing
     seat, planned = spread.seat_of(request.stripe), spread.resize.stripes if spread.resize else ()
     if request.stripe > stripe_number(partition.number, spread.serials):
@@ -152,8 +152,9 @@ def _history(partition: Partition, request: AskHistory) -> History:
     )
 
 
-async def fold_from_archive(node: Host, partition: Partition, state: StripeState, rebuild: Rebuild) -> Fold:
+async def fold_from_archive(node: Host, partition: StripeShard, rebuild: Rebuild) -> Fold:
     """A fold with all ids up to the point where `rebuild` takes up the stripe's log."""
+    state = partition.state
     store, first = node.files.store, AskHistory(partition.number, state.timeline.exact_until, state.following.released)
 
     async def ask(request: AskHistory) -> History:
@@ -198,15 +199,15 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
         if partition.replica.leader and (history.opened is not None or history.is_draining):
             await ask(replace(first, unfetchable=error.names))
         raise
-    await _let_leader_open(partition, state)
+    await _let_leader_open(partition)
     if state.following.released <= history.opened:
         state.keys = loader.loaded(refolded)
     state.refolded, state.opened, partition.intake.share = refolded, history.opened, history.lineage.share
     return fold
 
 
-async def _let_leader_open(partition: Partition, state: StripeState) -> None:
+async def _let_leader_open(partition: StripeShard) -> None:
     """A leader hands over to a standby whose fold is ready first, and that would lengthen the pause."""
     replica, due_at = partition.replica, partition.node.now().monotonic + HEAD_START_S
-    while not (replica.leader or state.following.adopted) and partition.node.now().monotonic < due_at:
+    while not (replica.leader or partition.state.following.adopted) and partition.node.now().monotonic < due_at:
         await asyncio.sleep(HEAD_START_S / 20)

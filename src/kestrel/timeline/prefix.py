@@ -151,7 +151,7 @@ class Prefix(Struct):
     lost_at: int = 0
     """A log time at or after the last range in `lost`."""
     forgot_at: int = 0
-    """Only in a backup, and what is restored from it: `Partition.forgot_at` when it was taken."""
+    """Only in a backup, and what is restored from it: `Home.forgot_at` when it was taken."""
     pauses: Annotated[Pauses, levels.Since(7)] = ()
     given_up_blocks: Annotated[dict[str, GivenUpBlock], levels.Since(7)] = {}
 

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
     from kestrel.overload import Overload
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
     from kestrel.storage.store import FileStore
     from kestrel.storage.wal import Wal
     from kestrel.timeline.files import FileRef
@@ -34,7 +34,7 @@ class Host(Protocol):
     view: ClusterView
     network: Network
     wal: Wal
-    partitions: dict[int, Partition]
+    partitions: dict[int, Shard]
     pacer: Pacer
     overload: Overload
 

@@ -30,7 +30,7 @@ from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.workers.host import Host
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.shard import Shard
 
 WARN_EVERY_S = 0.2
 BYTES_FOR_CPU_SECOND = 32 * MIB
@@ -163,7 +163,7 @@ class Pacer:
                     self.budget.spend(paced.newly_moved())
                     paced.allow(self._allows(paced.pace) or (paced.pace is Pace.SLOWS and is_guaranteed))
 
-    def _commit_delay_s(self, partition: Partition, now: Now) -> float:
+    def _commit_delay_s(self, partition: Shard, now: Now) -> float:
         """Less the round trip to the nearest follower, which no pause of background work would shorten."""
         if not (waited_s := partition.intake.waited(now)):
             return 0.0

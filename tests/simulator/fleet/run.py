@@ -11,7 +11,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from kestrel.control.effort import Usage
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.storage.copies import Copies
 from kestrel.troubles import DutyState, Troubles
 from tests.simulator.chance import seeded
@@ -96,7 +96,7 @@ def _machine():
 
 
 def _observers():
-    apply, delete, note = Partition._apply_entry, Copies.delete, Troubles.note
+    apply, delete, note = Shard._apply_entry, Copies.delete, Troubles.note
 
     def applied(partition, *group):
         apply(partition, *group)
@@ -116,7 +116,7 @@ def _observers():
             OWNER.get().world.fail(error)
 
     return {
-        "kestrel.partition.partition.Partition._apply_entry": applied,
+        "kestrel.partition.shard.Shard._apply_entry": applied,
         "kestrel.storage.copies.Copies.delete": deleted,
         "kestrel.troubles.Troubles.note": noted,
     }

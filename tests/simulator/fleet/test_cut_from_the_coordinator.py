@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from kestrel.control import api
-from kestrel.partition.partition import Partition
+from kestrel.partition.shard import Shard
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator.fleet.run import simulate
 
@@ -56,8 +56,8 @@ def test_status_names_the_link_and_does_not_call_a_working_log_leaderless(spread
 def test_the_log_works_while_its_third_replica_warms_up(spread, monkeypatch):
     async def story(world):
         log, leader, coordinator, third = await cut_a_link(world, spread)
-        caught_up = Partition.caught_up.fget
-        monkeypatch.setattr(Partition, "caught_up", property(lambda own: own.node.name != third and caught_up(own)))
+        caught_up = Shard.caught_up.fget
+        monkeypatch.setattr(Shard, "caught_up", property(lambda own: own.node.name != third and caught_up(own)))
         await asyncio.sleep(10)
         assert (await status_at(world, coordinator)).logs()[log].leader == leader
 

@@ -6,7 +6,7 @@ import pytest
 
 from kestrel.cluster.unreached import HEEDED_S
 from kestrel.errors import Unreachable
-from kestrel.partition import partition
+from kestrel.partition import home
 from tests.simulator.fleet.network import Network
 from tests.simulator.fleet.run import simulate
 
@@ -24,7 +24,7 @@ def test_a_homes_leader_that_reaches_no_replica_of_a_stripe_gives_way(monkeypatc
         exact_until = world.timelines[0].exact_until
         await world.until(lambda _: world.timelines[0].exact_until > exact_until, "windows close", 80)
 
-    monkeypatch.setattr(partition, "STUCK_S", 5)
+    monkeypatch.setattr(home, "STUCK_S", 5)
     simulate(0, story)
 
 

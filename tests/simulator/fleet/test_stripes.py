@@ -12,7 +12,7 @@ from kestrel.control import api
 from kestrel.control.census import find_obstacles
 from kestrel.errors import Unavailable
 from kestrel.files.transfer import Transfers
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.partition.rate import Rate
 from kestrel.partition.resizing import Resizing
 from kestrel.serving import source
@@ -117,7 +117,7 @@ def test_an_operator_can_trust_the_disks_of_a_retiring_stripe_that_has_lost_its_
         number, route = next(
             each for each in world.routes.items() if len({*each[1].nodes} - {*world.routes[0].nodes}) > 1
         )
-        with patch.object(Partition, "next_step", side_effect=Unavailable("no step may run")):
+        with patch.object(Home, "next_step", side_effect=Unavailable("no step may run")):
             await Traffic(world).send(ADVERTISERS[0])
             world.spread(0, 1)
             await resized(world, 1)

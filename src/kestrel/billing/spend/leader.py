@@ -51,7 +51,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.times import until_next
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
 
 LOOK_EVERY_S = 0.4
 """How often a leader looks at its budgets for the stream. All gateways share each look."""
@@ -63,7 +63,7 @@ def install(node: Host, outbox: Outbox) -> None:
     trackers: defaultdict[int, Tracker] = defaultdict(lambda: Tracker(node, outbox))
 
     async def list_rated(request: ListRated) -> list[str]:
-        partition = node.partitions.get(request.partition)
+        partition = node.homes.get(request.partition)
         return _rated(partition.timeline) if partition else []
 
     node.network.handle(ReadSpend, lambda request: trackers[request.partition].read(request))
@@ -173,7 +173,7 @@ class Tracker:
                 return sent, written
         raise Unavailable(f"the totals of partition {request.partition} were lost while they were being added up")
 
-    async def _take_snapshot(self, number: int, before: Sent | None) -> tuple[Partition, Sent, Snapshot]:
+    async def _take_snapshot(self, number: int, before: Sent | None) -> tuple[Home, Sent, Snapshot]:
         """It is copied over several turns of the loop. What changes meanwhile only makes it newer."""
         await asyncio.sleep(self._rest_until - time.monotonic())
         began, partition = time.monotonic(), await source.confirmed(self._node, number)

@@ -1,4 +1,8 @@
-"""One run of a partition's replica on this node: joins the protocol, the state and those who wait on them."""
+"""A shard is one replicated log. It saves events, finds their duplicates, counts them and has them archived.
+
+This class is one run of its replica on this node: it joins the protocol, the state and those who wait on them.
+A partition's first shard is its `Home`, and each further one is a `StripeShard`.
+"""
 
 from __future__ import annotations
 
@@ -6,20 +10,18 @@ import asyncio
 import contextlib
 import logging
 import secrets
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from kestrel import levels, limits, metrics
-from kestrel.cluster import changes, layouts
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
-from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
+from kestrel.errors import Damaged, NotLeader, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
-from kestrel.fastpath.state import Bounds, State
-from kestrel.fastpath.stripe import StripeState
-from kestrel.log import timing
+from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import Doubt
@@ -28,38 +30,25 @@ from kestrel.log.replica import Replica
 from kestrel.log.route import Route
 from kestrel.log.timing import Now
 from kestrel.partition.admission import Pressure, Terms, pressure
-from kestrel.partition.home_clock import HomeClock
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
-from kestrel.partition.resizing import Resizing
-from kestrel.partition.rounds import Rounds
-from kestrel.partition.screen import Exemptions, Scope, Screen
-from kestrel.partition.submit import MOVED, Part, Result
+from kestrel.partition.submit import Result
 from kestrel.partition.witness import Witnessing
-from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
 from kestrel.timeline.pauses import run_of
 from kestrel.timeline.records import (
-    Adopted,
-    Configure,
-    Cutover,
-    Expire,
     Record,
-    Released,
-    Restore,
     encode_record,
     readable,
 )
-from kestrel.timeline.stripes import Barrier, Stripe, home_of, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
 logger = logging.getLogger(__name__)
 
-RECOUNTING = "recounting open windows"
 APPLYING = "applying the log"
 APPLY_BYTES = 512 << 10
 APPLY_SLICE_S = 0.01
@@ -68,9 +57,6 @@ STANDBY_LAG_S, STANDBY_LAG_BYTES = 0.25, 2 << 20
 silent leader's takeover can begin. See `journal/cold-folds.md`."""
 ONE_FOLLOWER_S = 0.005
 """A check of leadership that one follower has not answered by then goes to the others too."""
-WARM_ON_DEMAND_S = 60.0
-LEADERLESS_S = 2.0
-"""Readers hurry a large fold only after this long without a leader, whose own fold would be ready as soon."""
 CHECKPOINT_BYTES_PER_S = 256 << 10
 CHECKPOINT_GAIN = 8
 """A large checkpoint is written no faster than that rate, unless the log has grown to this many times its size."""
@@ -78,43 +64,33 @@ SMALL_CHECKPOINT_BYTES = 1 << 20
 STUCK_S = 180.0
 SHUNNED_S = 1800.0
 """A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
-FROZEN_S = 10.0
-"""After so long without a poll, the process has been suspended. That time says nothing about its closings."""
 DEFECT_S = 120.0
 REVIEW_EVERY_S = 2.0
-EARLY_S = 0.5
-"""A stripe that is about to open holds events this long before it sends them back, or gateways would flood it."""
 
 
-class Partition:
+class Shard(ABC):
     def __init__(self, node: Host, route: Route) -> None:
         self.node = node
         self.number = route.partition
         self.log = node.wal.log(self.number)
-        self.replica = self._join(route)
+        self.replica = self._join(route, node.now())
         if self.replica.diverged:
             lost_commits = self.replica.lost_commits
             logger.warning("partition %d: dropping a log that a later term has left behind", self.number)
             node.wal.drop(self.number)
             self.log = node.wal.log(self.number)
-            self.replica = self._join(route)
+            self.replica = self._join(route, node.now())
             self.replica.lost_commits = lost_commits
         self.state = self._read_checkpoint()
-        self._brief(self.replica)
+        self._brief()
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []
         self.stepping = asyncio.Lock()
         """Held by each step of the slow path. Holding it keeps `timeline.archived` still."""
-        self.replaying = asyncio.Lock()
         self.trouble = Troubles(f"partition {self.number}")
-        self.screen = Screen()
-        self.rounds, self.resizing = Rounds(), Resizing()
-        self.expired_at = node.now().monotonic
-        """When the retention floor last rose, or this run began."""
-        self._archived_at = self.expired_at
         self._defect = "", 0.0
-        self._review_due_at = self._polled_at = 0.0
+        self._review_due_at = self._checkpointed = self._shunned_until = 0.0
         self.rate = Rate()
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
@@ -126,17 +102,8 @@ class Partition:
         self._warming_since = 0.0
         self._reading: asyncio.Task[None] | None = None
         """Looks up the next entry's ids on the disk. No entry is applied meanwhile."""
-        self._decoding: checkpoint.Decoding[Timeline] | None = None
-        self._recounting: tuple[int, asyncio.Task[None]] | None = None
-        self._wanted_warm_until = self._checkpointed = self._stepped = self._shunned_until = self._led_at = 0.0
         self._fold_due_at, self._fold_due_bytes = 0.0, 0
         self._proposals: dict[int, asyncio.Future[bool]] = {}
-        self._changing: Change | None = None
-        """The last change of settings that this leader has written. It may not be committed yet."""
-        self._adopting: Barrier | None = None
-        """The same for a stripe's barriers."""
-        self._early: list[Submission] = []
-        """Events that have reached a stripe before it opened."""
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
         self._conditions: dict[asyncio.Future[None], Callable[[], bool]] = {}
 
@@ -160,34 +127,15 @@ class Partition:
 
     @property
     def fold_is_awaited(self) -> bool:
-        """By a reader, or since this replica leads or is about to. Otherwise it would only be a standby's."""
+        """Since this replica leads or is about to. Otherwise it would only be a standby's."""
         replica = self.replica
-        to_lead = bool(replica.leader or replica.candidate) or replica.plan.nodes[0] == self.node.name
-        return to_lead or self._led_at + LEADERLESS_S < self.node.now().monotonic < self._wanted_warm_until
+        return bool(replica.leader or replica.candidate) or replica.plan.nodes[0] == self.node.name
 
     @property
     def lost_until(self) -> int:
         """Whatever has an earlier position comes from before the last accepted loss. 0 if there was none."""
         loss = self.replica.route.loss
         return loss.accepted_resume if loss else 0
-
-    @property
-    def forgot_at(self) -> int:
-        """A log time at or after the last accepted loss, also of a cluster that was backed up. 0 if there was none."""
-        timeline = self.timeline
-        return (timeline.lost_at or timeline.time) if self.lost_until else timeline.forgot_at
-
-    @property
-    def has_unheard_survivors(self) -> bool:
-        """Whether some of its stripes are from before that loss, and no round has yet found them broken."""
-        return any(self.is_survivor(each) and not each.broken for each, *_ in self.timeline.spread.seats())
-
-    def is_survivor(self, stripe: Stripe) -> bool:
-        """One whose plan was lost too is planned again, and then only the published layout shows its age."""
-        if not self.lost_until or stripe.planned < self.lost_until:
-            return bool(self.lost_until)
-        published = layouts.read(self.node.view.documents, self.number)
-        return published.version < self.lost_until and any(stripe.number in each for each in published.sets)
 
     @property
     def warming_s(self) -> float:
@@ -213,9 +161,6 @@ class Partition:
         """Its steps make no progress, so it lets others lead for a long time."""
         self._shunned_until = self.node.now().monotonic + SHUNNED_S
 
-    def next_step(self, scale: float = 1) -> Bounds | None:
-        return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at), scale)
-
     def tail(self, after: int) -> Located:
         """The whole entries that hold the unarchived positions after this one."""
         return self.log.locate(self.state.entry_end_before(after), self.state.position)
@@ -225,35 +170,13 @@ class Partition:
         if not full and leader and leader.followers_full:
             full = "disk: the followers have no room"
         state = self.state
-        ungathered = state.ungathered_bytes if isinstance(state, StripeState) else 0
         return pressure(
-            self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, ungathered, state.late_share
+            self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, state.ungathered_bytes, state.late_share
         )
 
     def submit(self, submission: Submission) -> None:
-        if self._early or self._is_about_to_open():
-            self._early.append(submission)
-        else:
-            self._submit(submission)
-
-    def _is_about_to_open(self) -> bool:
-        """Whether it leads a stripe that has yet to hear from its home for the first time."""
-        clock = self.replica.watch
-        return isinstance(clock, HomeClock) and not (clock.heard or self.log.last_time) and bool(self.replica.leader)
-
-    def _submit_early(self) -> None:
-        early, self._early = self._early, []
-        for submission in early:
-            self._submit(submission)
-        if self.intake.queued:
-            self.write_queued(self.node.now())
-            self.node.replication.wake(self, wholly=False)
-
-    def _submit(self, submission: Submission) -> None:
-        if not self.leading or self._is_about_to_open():
+        if not self.leading:
             self.intake.answer(submission, Result("not_leader"))
-        elif isinstance(self.state, StripeState) and not self.state.following.accepting:
-            self.intake.answer(submission, Result("refused", reason=MOVED))
         elif self.node.closed:
             self.intake.answer(submission, Result("refused", reason=self.node.closed))
         elif self.intake.queued and self.intake.bytes < limits.UNCOMMITTED_BYTES:
@@ -263,16 +186,8 @@ class Partition:
         else:
             self.intake.add(submission)
 
-    async def confirm(self) -> None:
-        """Returns once the state holds all that anyone has been told, by a check begun after this call."""
-        if not self.timeline.spread.stripes:
-            await self.confirm_leadership()
-        if self.timeline.spread.stripes:  # A round ends with a commit, which confirms the leadership too.
-            self._leader()
-            await self.rounds.await_complete()
-
     async def confirm_leadership(self) -> None:
-        """`confirm`, but for the events that stripes have saved. It does not wait for them."""
+        """Returns once the state holds all that this log has told anyone, by a check begun after this call."""
         leader, loop = self._leader(), asyncio.get_running_loop()
         waiter: asyncio.Future[None] = loop.create_future()
         self._checks.append((begun := leader.begin_check(everyone=False), self.replica.commit, waiter))
@@ -294,10 +209,7 @@ class Partition:
         entry = leader.append(now, leader.stamp(now), readable(record, self.timeline.level), positions)
         waiter: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._proposals[entry.position] = waiter
-        if isinstance(record, Configure):
-            self._changing = record.change
-        elif isinstance(record, Adopted):
-            self._adopting = max(record.barrier, self._adopting or record.barrier, key=lambda each: each.position)
+        self._note_written(record)
         self.node.replication.wake(self)
         return await waiter
 
@@ -326,42 +238,11 @@ class Partition:
             async with asyncio.timeout(seconds):
                 await self.until(until)
 
-    def hurry(self, position: int) -> None:
-        """Has the events up to there archived at once."""
-        self.state.hurry_until = max(self.state.hurry_until, position)
-        self.node.replication.wake(self)
-
-    async def archive_all_written(self) -> None:
-        self.hurry(written := self.log.last)
-        await self.until(lambda: self.state.has_archived(written))
-
-    async def archive_stripes(self, position: int, start: int = 0, end: int = END_OF_TIME) -> None:
-        """Returns once the events up to the position, and in those minutes, are in the archive or in `tail`."""
-        spread = self.timeline.spread
-        if end <= self.timeline.exact_until and not any(each.may_be_late_in(start, end) for each in spread.rounds):
-            return
-        if spread.rounds and spread.rounds[0].position - spread.rounds[0].events <= position:
-            self.hurry(last := spread.rounds[-1].position)
-            await self.until(lambda: self.state.has_archived(last))
-
-    async def warm(self) -> None:
-        """Build a fast path here for a while, so that this replica can answer while there is no leader."""
-        self._wanted_warm_until = self.node.now().monotonic + WARM_ON_DEMAND_S
-        while not self.fold:
-            if not self.state.able or self.node.now().monotonic > self._wanted_warm_until:
-                raise Unavailable(f"{self.node.name} can't count partition {self.number} at present")
-            await asyncio.sleep(0.02)
-
-    def scopes(self, parts: list[Part]) -> list[Scope]:
-        return self.screen.scopes(self.timeline, parts, self.state.able_to_recount)
-
-    def write_queued(self, now: Now, screened: list[Exemptions] | None = None) -> None:
-        if not (self.leading and self._leader().accepting(now)):
-            self.intake.turn_away()
-        elif screened is None and self.scopes([each.part for each in self.intake.queued]):
-            self.screen.wanted.set()
+    def write_queued(self, now: Now) -> None:
+        if self.leading and self._leader().accepting(now):
+            self._write(now)
         else:
-            self.screen.written(self.intake.write(self._leader(), now, self.pressure(), self._terms(), screened))
+            self.intake.turn_away()
 
     def poll(self, now: Now, wholly: bool = True) -> bool:
         """Act on whatever has changed. Returns whether there is more to do, such as entries to apply.
@@ -372,11 +253,7 @@ class Partition:
         replica = self.replica
         if replica.diverged:
             raise Damaged("this replica has applied records that `trust-disks` has left behind")
-        self._brief(replica)
-        replica.poll(now)
-        self.seen_synced = self.log.synced
-        if self._early and (now.monotonic > self._early[0].arrived + EARLY_S or not self._is_about_to_open()):
-            self._submit_early()
+        self._poll_replica(now)
         if not (wholly or replica.leader or replica.candidate or self._serving or self.log.base > self.state.position):
             return False
         serving = self._serving if self.leading else None
@@ -416,48 +293,49 @@ class Partition:
         self.replica.end()
         self._stop_serving()
         self._stop_folding()
-        self._submit_early()
 
-    def _join(self, route: Route) -> Replica:
-        node, now = self.node, self.node.now()
-        if is_stripe(self.number) and route.term == 1:  # A resize waits, and there is no leader to listen for.
-            now = replace(now, monotonic=now.monotonic - timing.SILENCE - 2 * timing.RANK_DELAY)
-        incarnation = node.place + secrets.token_hex(8)
-        replica = Replica(node.name, incarnation, self.log, route, now, node.view.machine_of)
-        if is_stripe(self.number):
-            replica.watch = HomeClock(node.now())
-        return replica
+    # What a home and a stripe do differently
 
-    def _brief(self, replica: Replica) -> None:
-        """The timeline may trail the log, so the log may have stripes that only the published layout shows."""
-        timeline = self.timeline
-        if timeline.spread.serials or layouts.concern(self.node.view.documents, self.number):
-            replica.whole_until = timeline.archived_time
-        if replica.candidate and is_stripe(self.number):
-            replica.is_planned = self.number in layouts.read(self.node.view.documents, home_of(self.number)).planned
+    @abstractmethod
+    def _read_checkpoint(self) -> State: ...
+
+    @abstractmethod
+    def _brief(self) -> None:
+        """Tells the replica what it needs to know of the partition's layout."""
+
+    @abstractmethod
+    def _terms(self) -> Terms:
+        """A record that admits fewer events binds as soon as it is written, and one that admits more when applied."""
+
+    @abstractmethod
+    def _note_written(self, record: Record) -> None:
+        """This leader has proposed it. It may never be committed."""
+
+    @abstractmethod
+    def _forget_leadership(self, cause: str) -> None: ...
+
+    # What they share, and may extend
+
+    def _join(self, route: Route, now: Now) -> Replica:
+        node = self.node
+        return Replica(node.name, node.place + secrets.token_hex(8), self.log, route, now, node.view.machine_of)
+
+    def _poll_replica(self, now: Now) -> None:
+        self._brief()
+        self.replica.poll(now)
+        self.seen_synced = self.log.synced
+
+    def _write(self, now: Now) -> None:
+        self.intake.write(self._leader(), now, self.pressure(), self._terms())
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:
             raise NotLeader(f"{self.node.name} does not lead partition {self.number}")
         return self._serving
 
-    def _terms(self) -> Terms:
-        """A record that admits fewer events binds as soon as it is written, and one that admits more when applied."""
-        timeline, settings = self.timeline, self.timeline.settings
-        if isinstance(state := self.state, StripeState):
-            barrier = self._adopting or state.following.barrier
-            terms = Terms(settings, timeline.absent.values(), max(timeline.floor, barrier.floor), timeline.closed_until)
-            return terms._replace(takes_impressions=state.following.accepting and barrier.accepting)
-        due = changes.newest(self.node.view.documents) if timeline.has_first_floor else None
-        if (change := self._changing or due) and change.follows(timeline.change):
-            settings = min(settings, change.of(settings), key=lambda each: each.retention_ms)
-        floor = max(each.floor for each in (timeline, timeline.change, change) if each)
-        terms = Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
-        return terms if timeline.spread.takes_impressions else terms._replace(takes_impressions=False)
-
     def _hears_all_senders(self) -> bool:
-        """Only a leader that serves is sent events, and only rounds bring it the times of its stripes' events."""
-        return self.leading and not (self.timeline.spread.stripes and self.rounds.are_stalled)
+        """Only a leader that serves is sent events."""
+        return self.leading
 
     def _serve(self, leader: Leader, now: Now) -> None:
         """A log that is below the cluster's level gets one record first, which raises it."""
@@ -524,33 +402,23 @@ class Partition:
         if outcome is None or isinstance(outcome, np.ndarray):
             if entry.events:
                 self.rate.add(entry.last + 1 - group[0].position, entry.time, now := self.node.now().monotonic)
-                following = self.timeline.following
-                if following and not following.accepting and entry.last == self.timeline.position:
-                    self._disown(entry)
-                elif self.intake.bytes and self.fold:
-                    run = run_of(self.timeline.pauses) if self.timeline.level >= 7 else 0
-                    self.intake.folded(entry, outcome, began, now, run)
+                self._acknowledge(entry, outcome, began, now)
         else:
-            for observer in list(self.observers):
-                observer(outcome)
-            if isinstance(outcome, Cutover | Released):
-                self._stepped = self._archived_at = self.node.now().monotonic
-            elif isinstance(outcome, Expire):
-                self.expired_at = self.node.now().monotonic
-            elif isinstance(outcome, Restore):
-                self._stop_folding()
+            self._note_applied(outcome)
         if self.state.differences > differences:
             metrics.PATH_DIFFERENCES.inc()
             logger.error("partition %d: fast and exact counts differ at position %d", self.number, entry.position)
         if (waiter := self._proposals.pop(entry.position, None)) and not waiter.done():
             waiter.set_result(outcome is not None)
 
-    def _disown(self, entry: Entry) -> None:
-        """A stripe that has stopped may be deleted without another round, so these events must not be acknowledged."""
-        logger.error("log %d has events at position %d, after it stopped. This is a bug", self.number, entry.position)
-        if self.leading:
-            self.give_way("it wrote events after it had stopped taking them, and acknowledged none. This is a bug")
-            self._stop_serving()
+    def _acknowledge(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
+        if self.intake.bytes and self.fold:
+            run = run_of(self.timeline.pauses) if self.timeline.level >= 7 else 0
+            self.intake.folded(entry, pending, began, now, run)
+
+    def _note_applied(self, record: Record) -> None:
+        for observer in list(self.observers):
+            observer(record)
 
     def _release_checks(self, leader: Leader) -> None:
         waiting = []
@@ -576,63 +444,27 @@ class Partition:
         replica, state = self.replica, self.state
         if not state.fold:
             self._stop_serving()
-        if not self._warming or replica.in_touch(now):
-            self._led_at = now.monotonic
         if replica.leader and not state.able:
             replica.fence()
-        if not (state.able and (replica.should_fold or self._folds_for_readers(now))):
+        if not (state.able and self._wants_fold(now)):
             self._stop_folding()
         elif not state.folding and not self._warming and not behind and state.position >= self.timeline.position:
             self._warming, self._warming_since = self.node.spawn(self.node.warm_up(self)), now.monotonic
         replica.warm, replica.eligible = state.fold is not None, state.able
-        due = state.recount_due()
-        if self._recounting and (self._recounting[0] != due or (self._recounting[1].done() and not state.recount)):
-            self._stop_recounting()
-        if due and not self._recounting:
-            self._recounting = due, self.node.spawn(self.node.recount(self, due))
 
-    def _stop_recounting(self) -> None:
-        if self._recounting:
-            self._recounting[1].cancel()
-            self.trouble.clear(RECOUNTING)
-        self._recounting = self.state.recount = None
-
-    def _folds_for_readers(self, now: Now) -> bool:
-        """Fetching the runs would only slow a leader that is there to answer, most of all just after a restart."""
-        costly = not self.state.folding and bool(self.timeline.runs) and self.replica.in_touch(now)
-        return now.monotonic < self._wanted_warm_until and not costly
+    def _wants_fold(self, now: Now) -> bool:
+        return self.replica.should_fold
 
     def _fitness(self, now: Now) -> Fitness:
-        frozen_s, self._polled_at = max(0.0, now.monotonic - self._polled_at - FROZEN_S), now.monotonic
-        self._stepped = min(self._stepped + frozen_s, now.monotonic)
-        timeline = self.timeline
-        barrier_due = timeline.spread.stripes and timeline.settings.closed_until(timeline.time) > timeline.exact_until
-        # A stripe's closings wait for all other logs. It answers only for its own parts of steps.
-        if not self.leading or is_stripe(self.number) or not (timeline.closings or barrier_due):
-            self._stepped = now.monotonic
-        elif now.monotonic - self._stepped > STUCK_S:
-            self.shun()
         shunned = now.monotonic < max(self._shunned_until, self._defect[1])
         ailing = shunned or not ((self.state.able_to_replay and self.state.able_to_recount) or self.state.is_opening)
         return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)
 
     def _restart_from_snapshot(self) -> bool:
-        """Returns whether it has. A long list of files takes several turns, in which the old state has no fold."""
+        """Returns whether it has."""
         self._stop_folding()
-        if is_stripe(self.number) or not (snapshot := self.log.snapshot()):
-            self.state = self._read_checkpoint()
-            return True
-        if self._decoding is None or self._decoding.state is not snapshot.state:
-            self._decoding, self.replica.warm = checkpoint.Decoding(snapshot.state, Timeline), False
-        if timeline := self._decoding.some():
-            self.state, self._decoding = State(timeline.settings, timeline), None
-        return timeline is not None
-
-    def _read_checkpoint(self) -> State:
-        cluster, snapshot = self.node.view.cluster, self.log.snapshot()
-        if is_stripe(self.number):
-            return StripeState(cluster.of_new_timeline(), snapshot, cluster.first_level)
-        return State(cluster.of_new_timeline(), snapshot, cluster.first_level)
+        self.state = self._read_checkpoint()
+        return True
 
     def _stop_folding(self) -> None:
         for task in filter(None, (self._warming, self._reading)):
@@ -641,7 +473,6 @@ class Partition:
             self.node.replication.wake(self)
         self._warming = self._reading = self.state.fold = None
         self.trouble.clear("warming")
-        self._stop_recounting()
 
     def _stop_serving(self) -> None:
         if self._duties is None:
@@ -649,10 +480,8 @@ class Partition:
         self._duties.cancel()
         self._duties.add_done_callback(self._duties_ended)
         self._served_through = self._served_through[0], self.log.last
-        self._serving = self._duties = self._changing = self._adopting = None
+        self._serving = self._duties = None
         self.intake.give_up()
-        if isinstance(self.state, StripeState):  # If it led again, it would take all since for not yet gathered.
-            self.state.gathered = 0
         lost = f"{self.node.name} stopped leading partition {self.number}"
         for proposal in self._proposals.values():
             if not proposal.done():
@@ -660,9 +489,8 @@ class Partition:
         for waiter in (*(check for _, _, check in self._checks), *self._conditions):
             if not waiter.done():
                 waiter.set_exception(NotLeader(lost))
-        self.rounds.end(lost)
-        self._proposals, self._checks, self.rounds, self.resizing = {}, [], Rounds(), Resizing()
-        self.trouble, self.screen = Troubles(f"partition {self.number}"), Screen()
+        self._forget_leadership(lost)
+        self._proposals, self._checks, self.trouble = {}, [], Troubles(f"partition {self.number}")
 
     def _duties_ended(self, _: object) -> None:
         """Cancelling takes a few turns of the loop. Only a leader would clear what a duty has noted in those."""
