@@ -9,7 +9,7 @@ import pytest
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs import following
 from kestrel.fastpath import striped_counts
-from kestrel.slowpath import parts
+from kestrel.slowpath import striped_counting
 from kestrel.stripes import merging, recounting, service
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS
@@ -39,7 +39,7 @@ def left_out(monkeypatch):
     """Every sum is too large for a checkpoint, and every minute for a message. Gives the sums that were borrowed."""
     fill, filled = striped_counts.Sum.fill, []
     monkeypatch.setattr(striped_counts, "CHECKPOINT_BYTES", -1)
-    monkeypatch.setattr(parts, "PIECE_ROWS", 2)
+    monkeypatch.setattr(striped_counting, "PIECE_ROWS", 2)
     monkeypatch.setattr(striped_counts.Sum, "fill", lambda own, *given: (filled.append(own), fill(own, *given))[1])
     return filled
 

@@ -8,41 +8,39 @@ from functools import partial
 from msgspec.structs import replace
 
 from kestrel.counting.guarded import DefinitionFailed
-from kestrel.errors import Damaged, Unavailable
+from kestrel.errors import Unavailable
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
-from kestrel.limits import MIB
 from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
-from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
+from kestrel.slowpath.archiver import Archiver, LocalArchiver
+from kestrel.slowpath.compaction import Job, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
-from kestrel.slowpath.parts import all_of, join, run_parts, seal_parts
+from kestrel.slowpath.parts import all_of, join, run_part, run_parts, seal_parts
 from kestrel.slowpath.patience import Patience
-from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step, run_step, seal_ids
-from kestrel.slowpath.striped_closing import count_closing
+from kestrel.slowpath.step import Step
+from kestrel.slowpath.striped_counting import count_closing
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
-from kestrel.storage.store import Unfetchable, partition_of_file
+from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Cutover, Expire, Missing, Rewrite, Sealed
+from kestrel.timeline.records import Cutover, Expire, Missing
 from kestrel.timeline.timeline import Timeline
 
 LONGEST_HOLD_MS = 7 * 86_400_000
 EXPIRY_SPEED = 10
 """The retention floor rises at most this many times as fast as time passes, so clocks that jump delete little."""
-COMPACTION_MARGIN_BYTES = 4096 * MIB
-"""Replaced files stay for over a minute, so jobs that each fit can fill a disk together."""
 
 
 async def step(node: Host, partition: Home, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
     with node.workers.scales.attempt("step", partition.number) as scale:
-        return await _step(node, partition, patience, scale)
+        return await _step(node, partition, LocalArchiver(node, partition, patience), scale)
 
 
-async def _step(node: Host, partition: Home, patience: Patience, scale: float) -> bool:
+async def _step(node: Host, partition: Home, own: Archiver, scale: float) -> bool:
     async with partition.stepping, Unpublished(node) as unpublished:
         bounds, timeline = partition.next_step(scale), partition.timeline
         if bounds is None:
@@ -62,11 +60,8 @@ async def _step(node: Host, partition: Home, patience: Patience, scale: float) -
             ends_era=bounds.through == timeline.spread.archiving.until,
         ).with_files(timeline)
         try:
-            cutover = await _archive(node, partition, job, patience, unpublished)
+            cutover = await _archive(node, partition, own, job, unpublished)
             cutover = replace(cutover, files=await unpublished.confirm(cutover.files))
-        except Damaged as error:
-            node.replication.rejoin(partition, error)
-            raise
         except DefinitionFailed as error:
             if found := at_fault(timeline, error):
                 return await partition.propose(exempting(timeline, found))
@@ -76,22 +71,16 @@ async def _step(node: Host, partition: Home, patience: Patience, scale: float) -
         except Unfetchable as error:
             partition.trouble.note("slow path", error)
             return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
-        if published := await partition.propose(cutover):
-            await _seal(node, partition, job)
+        if (published := await partition.propose(cutover)) and _may_seal(partition, job):
+            await seal_parts(node, partition, own, job)
         return published
 
 
-async def _archive(node: Host, partition: Home, job: Step, patience: Patience, unpublished: Unpublished) -> Cutover:
-    """The files of the result have their copies. The home's part runs beside the stripes', unless it needs theirs."""
+async def _archive(node: Host, partition: Home, own: Archiver, job: Step, unpublished: Unpublished) -> Cutover:
+    """The home's part runs beside the stripes', unless it needs theirs."""
 
     async def own_part(job: Step) -> list[Cutover]:
-        cutover, route = await _run_step(node, partition, job, patience), partition.replica.route
-        try:
-            files = await _spread(node, partition, cutover.files, Urgency.NOW)
-        except Damaged as error:  # The step would take it for damage to the log.
-            raise Unavailable(str(error)) from error
-        unpublished.add(files, route)
-        return [replace(cutover, files=files)]
+        return [await run_part(own, timeline, job, unpublished)]
 
     timeline = partition.timeline
     if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
@@ -100,64 +89,41 @@ async def _archive(node: Host, partition: Home, job: Step, patience: Patience, u
         parts = await run_parts(node, timeline, job, unpublished)
         written = [file for part in parts for file in part.files]
         counts = await count_closing(node, partition, job, written)
-        (own,) = await own_part(replace(job, striped_counts=counts))
+        (first,) = await own_part(replace(job, striped_counts=counts))
     elif timeline.spread.archiving.stripes:
-        parts, (own,) = await all_of([run_parts(node, timeline, job, unpublished), own_part(job)])
+        parts, (first,) = await all_of([run_parts(node, timeline, job, unpublished), own_part(job)])
     else:
-        parts, (own,) = [], await own_part(job)
-    return join(own, parts)
+        parts, (first,) = [], await own_part(job)
+    return join(first, parts)
 
 
-async def _seal(node: Host, partition: Home, job: Step) -> None:
-    """If the step ended a generation of ids, publishes them as a run. One that fails is covered by the next."""
-    timeline = partition.timeline
-    (after, since), until = timeline.unsealed(), timeline.settings.generation(timeline.exact_until)
+def _may_seal(partition: Home, job: Step) -> bool:
+    """Whether the step has ended a generation of ids. A seal that fails is covered by the next."""
+    timeline, generation = partition.timeline, partition.timeline.settings.generation
     absent = *job.absent, *timeline.absent.values()
     incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in absent)
-    if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.wal.full:
-        sealing = Sealing(partition.number, after, timeline.archived, since, until, timeline.exact_until, job.schedule)
-        if run := await node.workers.run("step", seal_ids, sealing):
-            await partition.propose(Sealed(replace(run, file=replace(run.file, holders=partition.replica.route.nodes))))
-        await seal_parts(node, partition, sealing)
-
-
-async def _run_step(node: Host, partition: Home, job: Step, patience: Patience) -> Cutover:
-    while True:
-        try:
-            run = partial(node.workers.run, "step", run_step, replace(job, loaded=partition.state.take_keys()))
-            return await patience.run(
-                run, lambda: bool(partition.timeline.closings) and not partition.timeline.spread.stripes
-            )
-        except Fetching:
-            if not (partition.timeline.closings and job.may_defer):
-                raise
-            job = replace(job, defers=True)
-        except NeedsOlderFiles as error:
-            job = job.with_files(partition.timeline, error.minutes)
+    ended = generation(timeline.exact_until) > generation(job.closed_until)
+    return ended and not incomplete and not partition.node.wal.full
 
 
 async def compact_once(node: Host, partition: Home) -> bool:
-    await summaries(partition.timeline.table, worth_a_look, "archive")
-    job = plan_compaction(partition.timeline)
-    if job is None:
+    timeline = partition.timeline
+    await summaries(timeline.table, worth_a_look, "archive")
+    if (job := plan_compaction(timeline)) is None:
         return False
-    rewrite = await run_compaction(node, job, partition.timeline.table.size())
+    return await merge_and_publish(node, partition, LocalArchiver(node, partition), job, timeline.table.size())
+
+
+async def merge_and_publish(node: Host, home: Home, archiver: Archiver, job: Job, held_bytes: int) -> bool:
     async with Unpublished(node) as unpublished:
-        unpublished.add(rewrite.added, partition.replica.route)
-        added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
-        return await partition.propose(replace(rewrite, added=await unpublished.confirm(added)))
-
-
-async def run_compaction(node: Host, job: Job, held_bytes: int) -> Rewrite:
-    """Merges on this node. The result has no copies yet."""
-    if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
-        node.files.require_room(size + min(held_bytes // 4, COMPACTION_MARGIN_BYTES))
-    with node.workers.scales.attempt("compact", partition_of_file(job.files[0].name)) as scale:
-        return await node.workers.run("compact", compact, job, scale)
+        rewrite = await archiver.merge(job, held_bytes, unpublished)
+        return await home.propose(replace(rewrite, added=await unpublished.confirm(rewrite.added)))
 
 
 async def backfill(node: Host, partition: Home) -> bool:
-    spread = partial(_spread, node, partition, urgency=Urgency.REPAIR)
+    async def spread(files: Iterable[FileRef]) -> tuple[FileRef, ...]:
+        return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes, Urgency.REPAIR))
+
     dropped, replicas = partition.state.dropped_lists, partition.replica.route.nodes
     if dropped and await partition.propose(missing(partition.timeline, dropped, replicas)):
         return True
@@ -190,10 +156,6 @@ def plan_expiry(timeline: Timeline, awaited: int, earned: int) -> Expire | None:
         record, rise = replace(record, counts_floor=new), max(rise, new - old)
     stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
     return record if is_cut or rise >= stride else None
-
-
-async def _spread(node: Host, partition: Home, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:
-    return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes, urgency))
 
 
 def cut_floor(timeline: Timeline) -> int:

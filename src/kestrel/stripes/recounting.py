@@ -13,7 +13,7 @@ from kestrel.counting.guarded import DefinitionFailed
 from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.lost_files import fold_without
-from kestrel.slowpath.parts import count_striped
+from kestrel.slowpath.striped_counting import count_striped
 from kestrel.slowpath.untried import at_fault, exempt
 from kestrel.storage.store import FileStore, Unfetchable
 from kestrel.stripes.host import Host

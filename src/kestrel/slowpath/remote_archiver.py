@@ -1,0 +1,213 @@
+"""Carries a home's jobs to a stripe's leader, whose `LocalArchiver` does them."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.cluster import layouts
+from kestrel.errors import Unavailable
+from kestrel.files.transfer import Urgency
+from kestrel.limits import MIB
+from kestrel.partition.shard import STUCK_S
+from kestrel.partition.stripe import StripeShard
+from kestrel.slowpath.archiver import LocalArchiver
+from kestrel.slowpath.compaction import Job
+from kestrel.slowpath.failures import REPORTED, Failure
+from kestrel.slowpath.host import Host
+from kestrel.slowpath.patience import Patience
+from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step
+from kestrel.slowpath.unpublished import Unpublished, route_of
+from kestrel.storage.store import Unfetchable
+from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.records import Cutover, Rewrite
+from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
+
+T = TypeVar("T")
+
+BLOCKS_S = 1.0
+"""The home has this long to fetch a part's blocks. Once they are published, amended streams wait for them."""
+JOB_TIMEOUT_S = 600.0
+"""A call is given up sooner if the stripe gets another leader."""
+FAILING_S = STUCK_S / 3
+"""A stripe's leader whose parts have failed for this long gives way, before the home's leader would."""
+_LOOK_EVERY_S = 0.25
+SLOWEST_BYTES_PER_S = MIB
+
+
+@topic(0x5D1E7A30)
+class RunPart(Struct, frozen=True):
+    step: Step
+    after: int
+    """Where the part begins in the stripe's log."""
+
+
+class PartDone(Struct, frozen=True):
+    """It has one of the three."""
+
+    cutover: Cutover | None = None
+    older_minutes: tuple[int, ...] = ()
+    failure: Failure | None = None
+
+
+@topic(0x27F0B9D4)
+class SealPart(Struct, frozen=True):
+    sealing: Sealing
+
+
+class PartSealed(Struct, frozen=True):
+    run: RunRef | None
+
+
+@topic(0xB86D5F12)
+class Compact(Struct, frozen=True):
+    stripe: int
+    job: Job
+    held_bytes: int
+    copies_later: bool = True
+    """The home will send `CopyMerged`. Otherwise the answer's files have their copies already."""
+
+
+@topic(0x41D7C90E)
+class CopyMerged(Struct, frozen=True):
+    """Answered with the files and their holders."""
+
+    stripe: int
+    files: tuple[FileRef, ...]
+
+
+# The home's side
+
+
+@dataclass
+class RemoteArchiver:
+    node: Host
+    timeline: Timeline
+    """The home's."""
+    stripe: int
+    archived: int = 0
+    """Where the stripe's next part begins in its log."""
+
+    async def archive(self, step: Step, unpublished: Unpublished) -> Cutover:
+        route = route_of(self.node, self.stripe)
+        done = await self._call(RunPart(step, self.archived), PartDone)
+        if done.failure:
+            raise done.failure.error()
+        if done.cutover is None:
+            raise NeedsOlderFiles(done.older_minutes)
+        unpublished.add(done.cutover.files, route)
+        if blocks := [file for file in done.cutover.files if file.kind == "block"]:
+            with suppress(Unfetchable, TimeoutError):
+                await asyncio.wait_for(self.node.files.fetch(blocks), BLOCKS_S)
+        return done.cutover
+
+    async def seal(self, sealing: Sealing) -> RunRef | None:
+        return (await self._call(SealPart(sealing), PartSealed)).run
+
+    async def merge(self, job: Job, held_bytes: int, unpublished: Unpublished) -> Rewrite:
+        """The home learns the files' names before they are copied, so that it tells no holder that they are garbage."""
+        timeout_s = JOB_TIMEOUT_S + sum(file.size for file in job.files) / SLOWEST_BYTES_PER_S
+        route = route_of(self.node, self.stripe)
+        rewrite = await self._call(Compact(self.stripe, job, held_bytes), Rewrite, timeout_s)
+        unpublished.add(rewrite.added, route)
+        added = await self._call(CopyMerged(self.stripe, rewrite.added), tuple[FileRef, ...], timeout_s)
+        return replace(rewrite, added=added)
+
+    async def _call(self, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S) -> T:
+        return await call_stripe(self.node, self.timeline, self.stripe, request, reply_type, timeout_s)
+
+
+async def call_stripe(
+    node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S
+) -> T:
+    """It gives up if the stripe ends, since its log is then deleted."""
+    call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, timeout_s, bulk=True))
+    try:
+        while not (await asyncio.wait([call], timeout=_LOOK_EVERY_S))[0]:
+            if timeline.spread.seat_of(number) is None or layouts.has_ended(node.view.documents, number):
+                raise Unavailable(f"log {number} has been replaced")
+        return call.result()
+    finally:
+        call.cancel()
+
+
+# A stripe's side
+
+
+def install(node: Host) -> None:
+    node.network.handle(RunPart, partial(_answer_part, node, WeakKeyDictionary()))
+    node.network.handle(SealPart, partial(_seal, node))
+    node.network.handle(Compact, partial(_merge, node))
+    node.network.handle(CopyMerged, partial(_copy_merged, node))
+
+
+@contextmanager
+def giving_way_if_stuck(*stripes: StripeShard) -> Iterator[None]:
+    timers = [asyncio.get_running_loop().call_later(STUCK_S, each.shun) for each in stripes]
+    try:
+        yield
+    finally:
+        for timer in timers:
+            timer.cancel()
+
+
+async def _answer_part(node: Host, patience: WeakKeyDictionary[StripeShard, Patience], request: RunPart) -> PartDone:
+    """Every step waits for it, so a leader whose parts keep failing, or never end, gives way."""
+    stripe = node.replication.leading_stripe(request.step.partition)
+    failing_since, began, done = stripe.failing_since, node.now().monotonic, PartDone()
+    try:
+        with giving_way_if_stuck(stripe):
+            done = await _run_part(LocalArchiver(node, stripe, patience.setdefault(stripe, Patience())), request)
+        return done
+    finally:
+        if done.cutover:
+            failing_since.parts = None
+        elif not done.older_minutes:
+            failing_since.parts = failing_since.parts or began
+            if stripe.leading and node.now().monotonic > failing_since.parts + FAILING_S:
+                stripe.shun()
+
+
+async def _run_part(archiver: LocalArchiver, request: RunPart) -> PartDone:
+    stripe, step = archiver.shard, request.step
+    async with stripe.stepping:
+        state, through = stripe.state, step.stretches[-1].through if step.stretches else request.after
+        lacks_some = request.after < state.timeline.archived or state.timeline.has_lost(through)
+        if not stripe.leading or through > state.position or (lacks_some and not step.may_lack_events):
+            raise Unavailable(f"{stripe.node.name} does not hold that part of log {stripe.number}")
+        entries = stripe.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
+        try:
+            cutover = await archiver.write_part(replace(step, entries=entries))
+        except NeedsOlderFiles as error:
+            return PartDone(older_minutes=error.minutes)
+        except REPORTED as error:
+            return PartDone(failure=Failure.of(error))
+    return PartDone(await archiver.copy_part(cutover))
+
+
+async def _seal(node: Host, request: SealPart) -> PartSealed:
+    stripe = node.replication.leading_stripe(request.sealing.partition)
+    return PartSealed(await LocalArchiver(node, stripe).seal(request.sealing))
+
+
+async def _merge(node: Host, request: Compact) -> Rewrite:
+    stripe = node.replication.leading_stripe(request.stripe)
+    rewrite = await LocalArchiver(node, stripe).write_merged(request.job, request.held_bytes)
+    if request.copies_later:
+        return rewrite
+    return replace(rewrite, added=await _copy_merged(node, CopyMerged(request.stripe, rewrite.added)))
+
+
+async def _copy_merged(node: Host, request: CopyMerged) -> tuple[FileRef, ...]:
+    """A failure deletes nothing, since a repeat of the request may have succeeded."""
+    nodes = node.replication.leading_stripe(request.stripe).replica.route.nodes
+    return tuple(await node.files.spread(request.files, nodes, Urgency.REPAIR))
