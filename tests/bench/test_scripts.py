@@ -11,8 +11,8 @@ from kestrel.errors import KestrelError
     [
         (["cli/node"], "Log protocol, RPC, event loop"),
         (["http/server", "counting/decode"], "Decoding and packing"),
-        (["partition/partition", "fastpath/state", "counting/fold"], "Two folds"),
-        (["partition/partition", "fastpath/feed"], "Streams and polls"),
+        (["partition/shard", "fastpath/state", "counting/fold"], "Two folds"),
+        (["partition/shard", "fastpath/feed"], "Streams and polls"),
         (["storage/wal/writer"], "Log writer"),
     ],
 )

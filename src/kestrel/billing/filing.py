@@ -61,9 +61,10 @@ async def run(node: Host) -> None:
     watch = overdue.Watch(node)
     while True:
         await asyncio.sleep(until_tick(EVERY_S))
-        for partition in list(node.homes.values()):
-            with partition.trouble.attempt(_DUTY):
-                await _file(node, partition)
+        for partition in list(node.partitions.values()):
+            if isinstance(partition, Home):
+                with partition.trouble.attempt(_DUTY):
+                    await _file(node, partition)
             await asyncio.sleep(0)
         await watch.review()
 

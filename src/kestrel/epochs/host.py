@@ -4,13 +4,11 @@ from typing import Protocol
 
 from kestrel.control.agent import Control
 from kestrel.log.timing import Now
-from kestrel.partition.shard import Shard
 from kestrel.serving.host import Host as ServingHost
 from kestrel.workers.pacer import Pacer
 
 
 class Host(ServingHost, Protocol):
-    partitions: dict[int, Shard]
     pacer: Pacer
     control: Control
 

@@ -62,7 +62,7 @@ async def whole_rules(node: Host, epoch: Epoch) -> list[bytes]:
 
 def _here(node: Host, epoch: Epoch) -> Epoch:
     """With the lists of a partition that this node has a replica of, if there is any."""
-    return replace(epoch, note="").in_partition(min(node.homes, default=0))
+    return replace(epoch, note="").in_partition(min(node.partitions, default=0))
 
 
 def _size(epoch: Epoch) -> int:

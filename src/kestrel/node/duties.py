@@ -156,7 +156,7 @@ async def screen_events(node: Node, partition: Home) -> bool:
     screen.failed_jobs = 0
     waiting = [id(each.part) for each in intake.queued[: len(parts)]] == list(map(id, parts))
     if waiting and scopes == partition.scopes(parts):
-        partition.write_screened(now := node.now(), screen.decide(partition.timeline, parts, findings, now.monotonic))
+        partition.write_queued(now := node.now(), screen.decide(partition.timeline, parts, findings, now.monotonic))
         node.replication.wake(partition)
     if intake.queued:
         screen.wanted.set()

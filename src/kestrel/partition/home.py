@@ -22,13 +22,7 @@ from kestrel.partition.shard import STUCK_S, Shard
 from kestrel.partition.submit import Part
 from kestrel.settings import END_OF_TIME, Change
 from kestrel.timeline import checkpoint
-from kestrel.timeline.records import (
-    Configure,
-    Cutover,
-    Expire,
-    Record,
-    Restore,
-)
+from kestrel.timeline.records import Configure, Cutover, Expire, Record, Restore
 from kestrel.timeline.stripes import Stripe
 from kestrel.timeline.timeline import Timeline
 
@@ -118,18 +112,14 @@ class Home(Shard):
     def scopes(self, parts: list[Part]) -> list[Scope]:
         return self.screen.scopes(self.timeline, parts, self.state.able_to_recount)
 
-    def write_screened(self, now: Now, screened: list[Exemptions]) -> None:
-        """Writes the first queued parts, one for each item."""
-        if self.leading and self._leader().accepting(now):
-            self.screen.written(self.intake.write(self._leader(), now, self.pressure(), self._terms(), screened))
-        else:
+    def write_queued(self, now: Now, screened: list[Exemptions] | None = None) -> None:
+        """Events that custom rules may count are screened first."""
+        if not (self.leading and self._leader().accepting(now)):
             self.intake.turn_away()
-
-    def _write(self, now: Now) -> None:
-        if self.scopes([each.part for each in self.intake.queued]):
+        elif screened is None and self.scopes([each.part for each in self.intake.queued]):
             self.screen.wanted.set()
         else:
-            super()._write(now)
+            self.screen.written(self.intake.write(self._leader(), now, self.pressure(), self._terms(), screened))
 
     def _read_checkpoint(self) -> State:
         cluster = self.node.view.cluster

@@ -39,11 +39,7 @@ from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
 from kestrel.timeline.pauses import run_of
-from kestrel.timeline.records import (
-    Record,
-    encode_record,
-    readable,
-)
+from kestrel.timeline.records import Record, encode_record, readable
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
@@ -240,7 +236,7 @@ class Shard(ABC):
 
     def write_queued(self, now: Now) -> None:
         if self.leading and self._leader().accepting(now):
-            self._write(now)
+            self.intake.write(self._leader(), now, self.pressure(), self._terms())
         else:
             self.intake.turn_away()
 
@@ -294,8 +290,6 @@ class Shard(ABC):
         self._stop_serving()
         self._stop_folding()
 
-    # What a home and a stripe do differently
-
     @abstractmethod
     def _read_checkpoint(self) -> State: ...
 
@@ -314,8 +308,6 @@ class Shard(ABC):
     @abstractmethod
     def _forget_leadership(self, cause: str) -> None: ...
 
-    # What they share, and may extend
-
     def _join(self, route: Route, now: Now) -> Replica:
         node = self.node
         return Replica(node.name, node.place + secrets.token_hex(8), self.log, route, now, node.view.machine_of)
@@ -324,9 +316,6 @@ class Shard(ABC):
         self._brief()
         self.replica.poll(now)
         self.seen_synced = self.log.synced
-
-    def _write(self, now: Now) -> None:
-        self.intake.write(self._leader(), now, self.pressure(), self._terms())
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:

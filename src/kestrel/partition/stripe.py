@@ -22,10 +22,7 @@ from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
 from kestrel.partition.shard import Shard
 from kestrel.partition.submit import MOVED, Result
-from kestrel.timeline.records import (
-    Adopted,
-    Record,
-)
+from kestrel.timeline.records import Adopted, Record
 from kestrel.timeline.stripes import Barrier, home_of
 
 logger = logging.getLogger(__name__)

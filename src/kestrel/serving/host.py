@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from kestrel.net.rpc import Network
     from kestrel.partition.home import Home
     from kestrel.partition.replication import Replication
+    from kestrel.partition.shard import Shard
     from kestrel.settings import Settings
     from kestrel.workers.pool import Workers
 
@@ -54,6 +55,7 @@ class Host(Protocol):
     view: ClusterView
     network: Network
     leaders: Leaders
+    partitions: dict[int, Shard]
     homes: dict[int, Home]
     replication: Replication
     workers: Workers
