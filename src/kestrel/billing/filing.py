@@ -22,6 +22,7 @@ from kestrel.billing.periods import Traffic
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import read_tariff
 from kestrel.billing.volumes import LAST, Entry, read_volumes, write_volume
+from kestrel.partition.home import Home
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.windows import outline, visible_blocks
@@ -34,7 +35,7 @@ from kestrel.timeline.timeline import Timeline
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
-    from kestrel.partition.home import Home
+    pass
 
 EVERY_S = 2.0
 UNFILED_BYTES = 128 * limits.KIB
