@@ -7,9 +7,10 @@ import pytest
 
 from kestrel.log.route import Plan
 from kestrel.slowpath import duties
+from kestrel.storage.store import DamagedFile
 from tests.simulator.disk import Disk
 from tests.simulator.failing_calls import Calls
-from tests.simulator.process import Process
+from tests.simulator.process import Background, Process
 from tests.simulator.run import simulate
 from tests.simulator.test_home_goes_back import keep_the_window_open
 from tests.simulator.test_named_failures import SEED
@@ -76,6 +77,32 @@ def test_a_part_is_made_again_if_its_holders_have_changed(change):
         go_on.set()
         await home.archive_all_written()
         assert not {file.name for file in made} & home.timeline.files.keys()
+        await scene.until(scene.closes_at + 47_000)
+        await scene.end_with(2)
+
+    simulate(SEED, story)
+
+
+def test_a_stripes_damaged_part_is_made_again_and_leaves_the_homes_replica_alone():
+    """Bug 1420."""
+
+    async def story(world):
+        scene, spread, damaged = SpreadScene(world), Background.spread_or_delete, []
+
+        async def once_damaged(background, files, *rest):
+            if not damaged and any(file.share for file in files):
+                damaged.append(files[0].name)
+                raise DamagedFile(files[0].name)
+            return await spread(background, files, *rest)
+
+        keep_the_window_open(world)
+        await scene.spread(1)
+        home = scene.leader.partitions[scene.number]
+        with patch.object(Background, "spread_or_delete", once_damaged):
+            await scene.send("a", "b")
+            await scene.window()
+            await home.archive_all_written()
+        assert damaged and home.leading and damaged[0] not in home.timeline.files
         await scene.until(scene.closes_at + 47_000)
         await scene.end_with(2)
 
