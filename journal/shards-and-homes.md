@@ -2,7 +2,7 @@
 
 **Problem.** `Partition` was one class of 582 lines and 42 attributes. It played an unspread log, a home and a stripe, and asked which in 11 places. No type said which a function needed:
 a stripe had a screen, a resize and a lock for replays, and kept its failures in the home's `Rounds`. Steps, seals and merges each had one version for the home's log and one for stripes, and those had
-drifted apart ([bug 1420](bug-1420-a-stripes-damaged-part-restarted-its-home.md)). Overlapping a step's copies with its computing would have had to be built twice.
+drifted apart ([bug 1420](bugs/bug-1420-a-stripes-damaged-part-restarted-its-home.md)). Overlapping a step's copies with its computing would have had to be built twice.
 
 ## The classes
 
@@ -40,7 +40,8 @@ Most of the remaining tests of the role are about a log's *number*, in placement
 
 ## How it was checked
 
-`tests/simulator/fingerprints.py` hashes every entry that any replica applies, with its node and its simulated moment. @@RESULT@@
+`tests/simulator/fingerprints.py` hashes every entry that any replica applies, with its node and its simulated moment. Eight seeds each of five kinds of run
+(plain, spread, upsets, disks that go back, and whole fleets) gave **the same 40 hashes before and after,** over 245,919 applied entries.
 
 The check is sharp. The first attempt differed on spread seeds, from the 3,211th entry on in one of them. The filing of invoices had stopped visiting stripes, where it does nothing but yield once to the loop.
 That changed the order of the simulator's random draws. The yield was put back, so that the runs can be compared.

@@ -19,7 +19,7 @@ BEHIND = pytest.param(True, marks=known_bug("its load asks the replicas once, an
 def test_a_replica_at_the_cursor_supplies_exact_windows_within_a_second(tmp_path, monkeypatch, is_behind_the_cache):
     async def story():
         with running_site(tmp_path) as site:
-            call, cursor, site.partitions = site.call, site.timeline.position, {0: as_replica(site)}
+            call, cursor, site.homes = site.call, site.timeline.position, {0: as_replica(site)}
             site.view.routes[0] = Route(0, (Voter("other"),))
             if is_behind_the_cache:
                 site.send("newer")

@@ -26,7 +26,7 @@ def test_a_flood_is_refused_at_once_and_never_after_a_slow_round(monkeypatch, ro
         raise Queued(haste)
 
     partition = SimpleNamespace(timeline=SimpleNamespace(spread=SimpleNamespace(stripes=[1])))
-    reads = direct.DirectReads(SimpleNamespace(partitions={0: partition}, workers=SimpleNamespace(turn=turn)))
+    reads = direct.DirectReads(SimpleNamespace(homes={0: partition}, workers=SimpleNamespace(turn=turn)))
     monkeypatch.setattr(source, "partition_for", lambda *_: asyncio.sleep(round_s, partition))
     monkeypatch.setattr(direct, "_check_view", lambda *_: ())
     monkeypatch.setattr(direct, "_live_rows", lambda *_: 0)
