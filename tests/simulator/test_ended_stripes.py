@@ -94,7 +94,7 @@ def test_a_log_stays_and_raises_an_alarm_while_its_events_are_refused():
     async def story(world):
         scene, write = SpreadScene(world), Intake.write
 
-        def refusing(intake, leader, now, load, terms, screened):
+        def refusing(intake, leader, now, load, terms, screened=None):
             return write(intake, leader, now, load, terms._replace(takes_impressions=False), screened)
 
         await scene.spread(1)
