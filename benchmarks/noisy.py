@@ -19,6 +19,7 @@ import re
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
@@ -36,6 +37,9 @@ NODES = 12
 LOAD = {"rate": 1_400_000, "senders": 5600, "streams": 2000, "history": 5_000_000}
 _STATUS_EVERY_S = 0.5
 _LOG_LINE = re.compile(r"(\d{4}-\S+Z) (\S+) \w+ \S+: (.*)")
+_TAKEOVER = re.compile(r"\D*(\d+): partition (\d+): leading term \d+( for slow)?.*ms: (.*)")
+_PACE = re.compile(r"^kestrel_event_loop_(?:busy_ratio|lost_ratio|wait_seconds) (\S+)", re.MULTILINE)
+_STAGE = re.compile(r'^kestrel_ingest_wait_seconds_(sum|count){stage="(\w+)"} (\S+)', re.MULTILINE)
 
 Trace = list[tuple[float, str]]
 
@@ -81,6 +85,35 @@ async def follow_leaders(cluster: LocalCluster, start: float, end: float, change
             await asyncio.sleep(_STATUS_EVERY_S)
 
 
+async def sample_loops(cluster: LocalCluster, start: float, args: argparse.Namespace, paces: list[str]) -> None:
+    """In the middle of each spell."""
+    totals = dict[tuple[str, str], float]()
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
+        for number in range(int(args.seconds // args.spell)):
+            await sleep_until(start + (number + 0.5) * args.spell)
+            found, totals = [], defaultdict(float)
+            for url in cluster.access().gateways:
+                with suppress(aiohttp.ClientError, TimeoutError, ValueError):
+                    async with session.get(f"{url}/metrics", ssl=tls.client_context()) as reply:
+                        text = await reply.text()
+                    for kind, stage, value in _STAGE.findall(text):
+                        totals[kind, stage] += float(value)
+                    busy, lost, wait_s = map(float, _PACE.findall(text))
+                    found.append(f"{100 * busy:.0f}/{100 * lost:.0f}/{1000 * wait_s:.0f}")
+            paces.append(" ".join(found))
+        stages = [(stage, count) for (kind, stage), count in totals.items() if kind == "count" and count]
+        means = (f"{stage} {1000 * totals['sum', stage] / count:.0f}" for stage, count in stages)
+        paces.append("mean waits until then, ms: " + ", ".join(means))
+
+
+def takeovers(lines: Trace, start: float) -> Iterator[str]:
+    for at, text in lines:
+        if found := _TAKEOVER.match(text):
+            node, log, is_slow, phases = found.groups()
+            times = "+".join(phase.split()[1] for phase in phases.split(", "))
+            yield f"{at - start:.1f} p{log}>n{node}{'' if is_slow else '*'} {times}"
+
+
 def logged(folder: Path) -> Iterator[tuple[float, str]]:
     for path in folder.rglob("*.log"):
         for found in filter(None, map(_LOG_LINE.match, path.read_text(errors="replace").splitlines())):
@@ -112,6 +145,7 @@ def summary(figures: dict) -> dict:
 
 async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path) -> int:
     start, trace, changes = int(time.time() + args.prepare), Trace(), Trace()
+    paces = list[str]()
     flags = [f"--nodes={args.nodes}", f"--port={args.port}", "--lateness=10s", "--ahead=5s"]
     flags += [f"--partitions={args.partitions}"] if args.partitions else []
     async with local_cluster(folder, flags + tls.certify_loopback(folder), kestrel=[args.kestrel]) as cluster:
@@ -126,7 +160,7 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
             *command, *bench_flags, stdout=asyncio.subprocess.PIPE, env=environment
         )
         beside = disturb(cluster, start, args, trace), follow_leaders(cluster, start, start + args.seconds, changes)
-        tasks = [*map(asyncio.create_task, beside)]
+        tasks = [*map(asyncio.create_task, (*beside, sample_loops(cluster, start, args, paces)))]
         try:
             output, _ = await bench.communicate()
         finally:
@@ -140,12 +174,15 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     if not output:
         return 2
     figures = json.loads(output)
-    if args.trace:
-        for at, text in sorted({*trace, *changes, *logged(folder)}):
-            if start - 1 <= at <= start + args.seconds:
-                print(f"{at - start:7.3f}  {text}")
+    lines = sorted(each for each in {*trace, *changes, *logged(folder)} if -1 <= each[0] - start <= args.seconds)
+    for at, text in lines if args.trace else ():
+        print(f"{at - start:7.3f}  {text}")
+    print("each loop's busy %, lost % and wait in ms:", *paces, sep="\n")
+    print("new leaders (* not for a slow one), with ms in each phase:", ", ".join(takeovers(lines, start)))
     print("freshness p99 by second, ms:", *(round(row["freshness_p99_ms"] or 0) for row in figures["by_second"]))
     about = {"leader_changes": len(changes), "host_withheld_s": round(withheld_s() - withheld)}
+    for name, sign in ("plans", "is to be on"), ("new_folds", "built a fast path"):
+        about[name] = sum(sign in text for _, text in lines)
     print(json.dumps(about | summary(figures)))
     return not figures["ok"]
 

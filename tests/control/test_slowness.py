@@ -12,8 +12,10 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel.cluster.records import Member
+from kestrel.control.lost_time import LoopMeter
 from kestrel.control.pulse import Pulse, choose_peers
 from kestrel.control.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
+from kestrel.log.pace import Pace
 from kestrel.python import ChildrenTime, end_child, start_child
 from tests.simulator.loop import VirtualLoop
 
@@ -29,6 +31,8 @@ class Machine:
     side: int = 0
     stopped_until: float = 0.0
     comparison: Comparison = field(default_factory=Comparison)
+    meter: LoopMeter = field(default_factory=lambda: LoopMeter(0.0, 0.0, 0.0, 0.0))
+    ran_s: float = 0.0
 
 
 class Fleet:
@@ -45,7 +49,8 @@ class Fleet:
 
     @property
     def slow(self):
-        return {i: each.comparison.slow.resource for i, each in enumerate(self.machines) if each.comparison.slow}
+        found = {index: each.comparison.resource for index, each in enumerate(self.machines)}
+        return {index: resource for index, resource in found.items() if resource}
 
     @property
     def cut_off(self):
@@ -74,7 +79,11 @@ class Fleet:
         if (left_s := machine.stopped_until - self.now) > 0:
             left_s += self._random.uniform(0.001, 0.01)
             return self._later(left_s, self._tick, index, late_s + left_s, computed_s)
-        for name in machine.comparison.tick(Tick(self.now, late_s, computed_s, machine.sync_s)):
+        meter, machine.ran_s = machine.meter, machine.ran_s + computed_s
+        if meter.probe(self.now, TICK_S, machine.ran_s):
+            meter.end_slot(machine.ran_s, 0.0)
+        tick = Tick(self.now, late_s, computed_s, machine.sync_s, TICK_S, meter.recent, meter.lasting)
+        for name in machine.comparison.tick(tick):
             self.pings += 1
             self._send(index, int(name), self._answer, Ping(self.now))
         if self.slow.get(index) != before:
@@ -176,19 +185,22 @@ def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share
     view = SimpleNamespace(me=members["a"], voting=members.keys, directory=SimpleNamespace(known=members.get))
 
     def send(peer, ping):
-        loop.call_soon(listeners[Pong], peer, Pong(ping.sent, {Resource.PROCESSOR: 0.0}, 0.0, False))
+        loop.call_soon(listeners[Pong], peer, Pong(ping.sent, {}, 0.0, False, pace=Pace()))
 
     async def run():
         pulse = Pulse(view, SimpleNamespace(listen=listeners.__setitem__, send=send), lambda: None)
         await asyncio.wait([asyncio.create_task(pulse.run())], timeout=8)
-        return pulse.slow
+        return pulse.slow if pulse.is_ailing else None
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         loop = runner.get_loop()
         clock = SimpleNamespace(monotonic=loop.time, process_time=lambda: loop.time() / 5)
         monkeypatch.setattr("kestrel.control.pulse.time", clock)
         monkeypatch.setattr("kestrel.control.pulse.until_tick", lambda about_s: about_s)
-        monkeypatch.setattr("kestrel.control.pulse.asyncio", SimpleNamespace(sleep=lambda s: asyncio.sleep(4 * s)))
+        late = SimpleNamespace(call_later=lambda s, *call: loop.call_later(s + 3 * TICK_S, *call))
+        slowed = SimpleNamespace(sleep=lambda s: asyncio.sleep(4 * s), get_running_loop=lambda: late)
+        monkeypatch.setattr("kestrel.control.pulse.asyncio", slowed)
+        monkeypatch.setattr("kestrel.control.pulse.loop_times", lambda: (loop.time() / 5, 0.75 * loop.time()))
         monkeypatch.setattr("kestrel.python.children", {1})
         monkeypatch.setattr("kestrel.python.cpu_s", lambda _: childrens_share * loop.time())
         assert runner.run(run()) == slow
@@ -282,6 +294,7 @@ def test_a_node_with_just_under_a_third_of_a_core_is_no_slower_than_peers_with_j
     for step in range(50):
         now = step * 0.25
         for name, node in nodes.items():
-            for peer in node.tick(Tick(now, 0.15, 0.07 if name == "a" else 0.09, None)):
+            pace = Pace(0.28, 0.72, 0.05) if name == "a" else Pace(0.36, 0.64, 0.05)
+            for peer in node.tick(Tick(now, 0.15, pace.busy / 4, None, TICK_S, pace, pace)):
                 node.answered(peer, nodes[peer].answer(Ping(now)), now)
-    assert [node.slow for node in nodes.values()] == [None] * 3
+    assert [node.resource for node in nodes.values()] == [None] * 3

@@ -2,7 +2,6 @@
 
 import random
 import tracemalloc
-from types import SimpleNamespace
 
 import pytest
 
@@ -18,46 +17,14 @@ def test_only_a_machine_well_behind_the_median_is_handicapped():
     assert handicaps([("new", 0)]) == {}
 
 
-def test_waits_for_a_core_or_the_host_count_and_the_nodes_own_work_does_not(monkeypatch):
-    def measure(own_work_s: float, waits_for_each_s: float, stolen_for_each_s: float = 0) -> int:
-        clock = [0.0]
-
-        def cpu_times() -> SimpleNamespace:
-            return SimpleNamespace(
-                user=clock[0], nice=0, system=0, irq=0, softirq=0, steal=stolen_for_each_s * clock[0]
-            )
-
-        def thread_time() -> float:
-            clock[0] += 0.0005
-            return clock[0]
-
-        monkeypatch.setattr(speed.time, "thread_time", thread_time)
-        monkeypatch.setattr(speed.resources, "waited_s", lambda: waits_for_each_s * clock[0])
-        monkeypatch.setattr(speed.psutil, "cpu_times", cpu_times)
-        meter = Speedometer()
-        for _ in range(FIRST_SAMPLES):
-            assert meter.work_us == 0
-            clock[0] += own_work_s
-            meter.sample()
-            meter.sample_steal()
-        return meter.work_us
-
-    assert (measure(0.01, 0), measure(1.9, 0), measure(0.5, 2)) == (500, 500, 1500)
-    assert (measure(1.9, 0, 1), measure(0.9, 2, 1)) == (2000, 6000)
-    assert measure(0.01, 0, 1) < 520, "an idle machine's figures are too coarse to count"
-
-
-def test_a_host_that_withholds_time_is_noticed_in_two_samples_and_remembered_for_minutes(monkeypatch):
-    stretches = [1.0] * 20 + [2.0, 1.0] + [2.0] * 2 + [1.0] * 1200
+def test_lost_time_counts_only_once_it_has_lasted_a_minute(monkeypatch):
     monkeypatch.setattr(speed, "_time_probe", lambda: 0.0001)
-    monkeypatch.setattr(speed.resources, "waited_s", float)
     meter, seen = Speedometer(), []
-    monkeypatch.setattr(speed.Steal, "stretch", lambda _: stretches[len(seen)])
-    for _ in stretches:
-        meter.sample()
-        meter.sample_steal()
+    for lost in [0.0] * 20 + [0.5] * 15 + [0.0] * 61 + [0.5] * 31 + [1.0] * 61:
+        meter.sample(lost)
         seen.append(meter.work_us)
-    assert seen[19:24] == [100, 100, 100, 100, 400] and seen[23 + 120] == 225 and seen[-1] == 100
+    assert not any(seen[: FIRST_SAMPLES - 1]) and {*seen[FIRST_SAMPLES - 1 : 126]} == {100}
+    assert (seen[126], seen[-1]) == (200, 360)
 
 
 def test_the_probe_does_not_depend_on_the_heap():

@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.gateway.balance import FUTILE_ROUNDS, LASTING_ROUNDS, MOST_UNDER_TLS, REST_ROUNDS, Shedding
+from kestrel.gateway.balance import FUTILE_ROUNDS, LASTING_ROUNDS, MOST_UNDER_TLS, REST_ROUNDS, Leaving, Shedding
 from tests.gateway.harness import request
 from tests.gateway.stage import Stage, event, ndjson
 
@@ -71,3 +71,12 @@ def test_a_rest_ends_when_senders_arrive_from_elsewhere():
     shedding = Shedding(has_tls=False)
     assert [shedding.review(100, 0.9, [0.2] * 5) for _ in range(FUTILE_ROUNDS + LASTING_ROUNDS)][-1] == 0
     assert shedding.review(400, 0.9, [0.2] * 5)
+
+
+def test_a_slow_gateway_sends_its_senders_away_gradually_and_only_once_if_they_come_back():
+    leaving = Leaving()
+    assert leaving.review(500, False) == 0
+    gone = [leaving.review(500, True) for _ in range(100)]
+    assert max(gone) == 40 and sum(gone) == 500
+    assert not any(leaving.review(0, False) for _ in range(20))
+    assert leaving.review(100, True) == 8

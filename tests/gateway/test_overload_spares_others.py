@@ -58,16 +58,19 @@ def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_tur
     assert turns.count(0) > len(turns) / 2, "it rested although it was gaining too little"
 
 
-@pytest.mark.parametrize("trouble", ["silent", "ailing"])
-def test_the_planned_standby_keeps_its_half_built_fold_until_another_is_warm(trouble):
+@pytest.mark.parametrize("trouble", [None, Fitness.AILING, Fitness.FULL], ids=["silent", "ailing", "full"])
+def test_a_standby_keeps_its_fold_unless_it_is_out_of_room_and_the_other_is_warm(trouble):
     placed = SimpleNamespace(nodes=("a", "b", "c"))
-    leader = SimpleNamespace(replica=SimpleNamespace(node="a", plan=placed, route=placed), standbys=("b",))
-    leader._began = 0
-    voting = {"c": SimpleNamespace(fitness=Fitness.FIT, warm=False)}
-    if trouble == "ailing":
-        voting["b"] = SimpleNamespace(fitness=Fitness.AILING, warm=False)
-    Leader._choose_standbys(leader, voting, SimpleNamespace(monotonic=60))
+    peers = {name: SimpleNamespace(fitness=Fitness.FIT, warm=False) for name in "bc"}
+    leader = SimpleNamespace(replica=SimpleNamespace(node="a", plan=placed, route=placed), standbys="bc", peers=peers)
+    voting, peers["b"].fitness = peers if trouble else {"c": peers["c"]}, trouble or Fitness.FIT
+    Leader._choose_standbys(leader, voting)
+    assert leader.standbys == ("b", "c")
+    peers["c"].warm = True
+    for fitness in trouble or Fitness.FIT, Fitness.AILING:
+        peers["b"].fitness = fitness
+        Leader._choose_standbys(leader, voting)
+        assert leader.standbys == (("c",) if trouble is Fitness.FULL else ("c", "b"))
+    peers["b"].fitness = Fitness.FIT
+    Leader._choose_standbys(leader, voting)
     assert leader.standbys == ("c", "b")
-    voting["c"].warm = True
-    Leader._choose_standbys(leader, voting, SimpleNamespace(monotonic=60))
-    assert leader.standbys == ("c",)

@@ -24,7 +24,8 @@ def with_pulses(seed, story):
         world.deliver = lambda sender, *rest: world.later(delays.get(sender, 0), deliver, sender, *rest)
         members = {name: Member(name, "", "", name, ()) for name in world.names}
         clock = SimpleNamespace(monotonic=world.loop.time, process_time=float)
-        with patch("kestrel.control.pulse.time", clock), patch("kestrel.control.pulse.until_tick", lambda _: 0.1):
+        stand_ins = {"time": clock, "until_tick": lambda _: 0.1, "loop_times": lambda: (0.0, 0.0)}
+        with patch.multiple("kestrel.control.pulse", **stand_ins):
             for name, process in world.processes.items():
                 view = SimpleNamespace(
                     me=members[name], voting=members.keys, directory=SimpleNamespace(known=members.get)
@@ -42,7 +43,7 @@ def with_pulses(seed, story):
                     task.cancel()
 
     def fitness(process):
-        return Fitness.AILING if hasattr(process, "pulse") and process.pulse.slow else Fitness.FIT
+        return Fitness.AILING if hasattr(process, "pulse") and process.pulse.is_ailing else Fitness.FIT
 
     with patch.object(Process, "fitness", property(fitness)):
         simulate(seed, tell)

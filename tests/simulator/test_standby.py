@@ -17,7 +17,7 @@ def test_a_standby_lets_entries_gather_until_its_leader_falls_silent():
         await asyncio.sleep(5)
         leader, positions = scene.leader, set()
         others = (each.partitions.get(scene.number) for each in world.processes.values() if each is not leader)
-        (standby,) = [partition for partition in others if partition and partition.fold]
+        standby, _ = [partition for partition in others if partition and partition.fold]
         began = world.loop.time()
         while world.loop.time() < began + 3 or standby.state.position == standby.replica.commit:
             await scene.send(f"at {world.loop.time()}")
@@ -33,7 +33,7 @@ def test_a_standby_lets_entries_gather_until_its_leader_falls_silent():
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_one_follower_stays_warm_while_a_paused_standby_takes_its_place_again(seed):
+def test_both_followers_stay_warm_through_a_pause_of_one(seed):
     async def slowly(warm_up, partition):
         await asyncio.sleep(1)
         await warm_up(partition)
@@ -43,15 +43,15 @@ def test_one_follower_stays_warm_while_a_paused_standby_takes_its_place_again(se
         await scene.send("first")
         await asyncio.sleep(5)
         others = (each.partitions.get(scene.number) for each in world.processes.values() if each is not scene.leader)
-        third, standby = sorted(filter(None, others), key=lambda partition: partition.replica.warm)
+        third, standby = world.random.sample([*filter(None, others)], 2)
+        folds = third.fold, standby.fold
         for node in third.node, standby.node:
             node.warm_up = partial(slowly, node.warm_up)
         standby.node.paused = True
         await asyncio.sleep(5)
         world.loop.resume(standby.node)
         for _ in range(500):
-            assert standby.fold or third.fold
+            assert all(folds) and third.fold is folds[0] and standby.fold is folds[1]
             await asyncio.sleep(0.01)
-        assert standby.fold and not third.fold
 
     simulate(seed, story)

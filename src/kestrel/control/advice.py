@@ -15,7 +15,7 @@ from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
 from kestrel.log.candidate import Obstacle, Phase
 from kestrel.log.logtime import Doubt
-from kestrel.log.route import COPIES
+from kestrel.log.route import COPIES, Route
 from kestrel.meta.store import Quorum
 from kestrel.storage import versions
 from kestrel.timeline.stripes import home_of, is_stripe
@@ -61,7 +61,7 @@ def about_everything(
     problems = [
         *about_cluster(view, roster, others, no_coordinator),
         *about_bucket([partition.bucket for partition in partitions]),
-        *about_nodes(roster, states, view.voting(), now, awaited),
+        *about_nodes(roster, states, view.voting(), now, awaited, view.routes.values()),
         *(_about_zones(log, zones) for log, zones in unused_zones.items()),
         *_about_links(cut_links),
     ]
@@ -347,8 +347,17 @@ def _of_state(state: NodeState, awaited: bool, replaceable: bool) -> Iterator[tu
         yield "notice", *notice
 
 
+def _log_name(log: int) -> str:
+    return f"stripe {log}" if is_stripe(log) else f"partition {log}"
+
+
 def about_nodes(
-    roster: Roster, states: Mapping[str, NodeState], voting: Collection[str], now: float, awaited: Collection[str] = ()
+    roster: Roster,
+    states: Mapping[str, NodeState],
+    voting: Collection[str],
+    now: float,
+    awaited: Collection[str] = (),
+    routes: Collection[Route] = (),
 ) -> list[Problem]:
     """Nodes with the same trouble share one entry, so that losing hundreds stays readable."""
     troubles: dict[tuple[Severity, str, str], list[str]] = defaultdict(list)
@@ -379,6 +388,9 @@ def about_nodes(
             troubles["warning", what, "Mend the link to etcd, and stop no other node meanwhile."].append(name)
         if slow := record.report.slow:
             what = f"machine {record.member.machine} has a slow {slow}, so work moves away from it"
+            what += "".join(
+                f"; {_log_name(r.partition)} is now led by {r.leader}" for r in routes if r.relieved == name
+            )
             troubles["warning", what, "Mend the machine, or drain it. The node's log has the figures."].append(name)
         if record.failures >= _FLAPPING and now < record.suspect_until:
             troubles[

@@ -42,8 +42,9 @@ from kestrel.control.messages import (
     Relayed,
     TryStore,
 )
+from kestrel.control.pulse import Pulse
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
-from kestrel.control.speed import STEAL_EVERY_S, Speedometer
+from kestrel.control.speed import Speedometer
 from kestrel.control.status import Status
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.log.route import Route
@@ -78,6 +79,9 @@ class Reporter(Protocol):
 
     @property
     def network(self) -> Network: ...
+
+    @property
+    def pulse(self) -> Pulse: ...
 
     def report(self) -> NodeReport: ...
 
@@ -143,7 +147,6 @@ class Control:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._serve_terms())
             tasks.create_task(self._measure_usage())
-            tasks.create_task(self._watch_host())
             tasks.create_task(self._follow_deputies())
             tasks.create_task(self._report_through_others())
             tasks.create_task(self._ask_deputies_about_store())
@@ -374,12 +377,7 @@ class Control:
             with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
             await asyncio.sleep(until_tick(max(_USAGE_EVERY_S, interval_for(self._size()))))
-            self._speed.sample()
-
-    async def _watch_host(self) -> None:
-        while True:
-            await asyncio.sleep(until_tick(STEAL_EVERY_S))
-            self._speed.sample_steal()
+            self._speed.sample(self._node.pulse.meter.recent.lost)
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

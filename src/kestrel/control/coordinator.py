@@ -35,7 +35,7 @@ from kestrel.control.arrivals import Arrivals
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
-from kestrel.control.placement import Condition, Host, Standing
+from kestrel.control.placement import Condition, Host, Nodes, Standing
 from kestrel.control.roster import Liveness, Roster, interval_for
 from kestrel.control.spreading import Spreader
 from kestrel.errors import Damaged, Unavailable
@@ -54,8 +54,8 @@ QUIET_S = 3.0
 """A new cluster is placed once no node has arrived for this long, unless it was told how many to expect."""
 REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
-SLOW_HANDICAP, SLOW_REST_S = 1.5, 4.0
-"""It is shorter while the leader's machine is this slow, since nearly every request waits for that."""
+RELIEF_S = 60.0
+"""For so long after a slow leader has handed over, the load is weighed as it was before, and that log stays put."""
 WITHOUT_STORE_S = 5.0
 """After so long without the metadata store, it lets a node that has the store take over."""
 _STRAGGLERS_S = 60.0
@@ -86,6 +86,9 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
+        self._terms: dict[int, int] = {}
+        self._reliefs: dict[int, tuple[Nodes, float]] = {}
+        """For each log whose slow leader has handed over, its plan before that, and until when that is weighed."""
         self._arrivals: dict[int, Arrivals] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
@@ -168,10 +171,18 @@ class Coordinator:
             if route.leader and (plan := self._view.plans.get(partition)):
                 # A new coordinator can't know who led before, and assumes that the plan had been carried out.
                 before = self._leaders.get(partition, route.leader if is_stripe(partition) else plan.nodes[0])
-                if before == plan.nodes[0] != route.leader:
+                if route.relieved and route.term != self._terms.get(partition):
+                    usual = self._usual(plan, now := time.monotonic()) or plan.nodes
+                    self._reliefs[partition], self._terms[partition] = (usual, now + RELIEF_S), route.term
+                    self._wake.set()
+                elif before == plan.nodes[0] != route.leader:
                     self.roster.blame(before, time.monotonic())
                     self._wake.set()
             self._leaders[partition] = route.leader or self._leaders.get(partition, "")
+
+    def _usual(self, plan: Plan, now: float) -> Nodes:
+        nodes, until = self._reliefs.get(plan.partition, ((), now))
+        return nodes if now < until and {*nodes} == {*plan.nodes} else ()
 
     async def resign(self) -> None:
         tenure = self._view.tenure
@@ -304,12 +315,7 @@ class Coordinator:
 
     async def _decide(self, hosts: list[Host], now: float) -> list[Plan]:
         view = self._view
-        slow = {host.name for host in hosts if host.handicap >= SLOW_HANDICAP}
-        standings = [
-            self._standing(plan, now, SLOW_REST_S if plan.nodes[0] in slow else REST_S)
-            for plan in view.plans.values()
-            if plan.partition in view.routes
-        ]
+        standings = [self._standing(plan, now) for plan in view.plans.values() if plan.partition in view.routes]
         unplaced = [partition for partition in range(view.settings.partitions) if partition not in view.plans]
         if unplaced:
             if not (standings or self._gathered(now)):
@@ -322,7 +328,6 @@ class Coordinator:
             self._balanced_at = now
             # Weighing moves holds up the loop, which may lead partitions too, so only a few get their turn each time.
             turn = set(random.sample(range(len(standings)), min(len(standings), _WEIGHED_AT_ONCE)))
-            turn |= {index for index, standing in enumerate(standings) if standing.plan.nodes[0] in slow}
             standings = [s if index in turn else s._replace(rested=False) for index, s in enumerate(standings)]
         if (needed := placement.next_plans(hosts, standings, balance=False)) or not balance:
             return needed
@@ -349,7 +354,7 @@ class Coordinator:
     def _forget_ended(self) -> dict[str, bytes]:
         """Returns the deletions for the store."""
         for number in self._ended:
-            for table in self._leaders, self._loads, self._moved_at, self._arrivals:
+            for table in self._leaders, self._loads, self._moved_at, self._arrivals, self._terms, self._reliefs:
                 table.pop(number, None)
         return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
 
@@ -377,7 +382,7 @@ class Coordinator:
             return heard >= self._config.expected_nodes or quiet_s > _STRAGGLERS_S
         return quiet_s > QUIET_S
 
-    def _standing(self, plan: Plan, now: float, rest_s: float) -> Standing:
+    def _standing(self, plan: Plan, now: float) -> Standing:
         route = self._view.routes[plan.partition]
         reports = [self.roster.replica(name, plan.partition) for name in route.nodes]
         layout = self._view.layout(plan.partition)
@@ -392,12 +397,13 @@ class Coordinator:
             self._loads.get(plan.partition, 0.0),
             led=is_led,
             rested=all(report and report.caught_up for report in reports)
-            and now - self._moved_at.get(plan.partition, self._began) > rest_s
+            and now - self._moved_at.get(plan.partition, self._began) > REST_S
             and not layout.planned,
             group=group,
             striped_per_s=sum(self._loads.get(each, 0.0) for each in stripes) if stripes else None,
             beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
             shunned=self._shunned(route, plan.nodes if is_led else (), now),
+            usual=self._usual(plan, now),
         )
 
     def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:

@@ -17,7 +17,9 @@ from kestrel import resources
 from kestrel.control.placement import SHARES
 from kestrel.limits import MIB
 
-LEADER, STANDBY, FOLLOWER = SHARES
+LEADER, STANDBY = SHARES[:2]
+FOLLOWER = 0.25
+"""One that has no fold, and only stores the log."""
 GATEWAY = 1.0
 """What a byte costs the gateway that takes it, if it costs its leader 1."""
 MESSAGE_BYTES = 12_000

@@ -19,10 +19,12 @@ from kestrel.control.trios import Trios
 from kestrel.log.route import COPIES, Plan, Route
 from kestrel.timeline.stripes import is_stripe
 
-SHARES = (1.0, 0.45, 0.25)
-"""What a partition's load costs its leader, its standby and its third replica, which only stores it."""
-STRIPE_SHARES = (1.0, 0.3, 0.15)
-"""A stripe's standby counts nothing."""
+SHARES = (1.0, 0.45, 0.45)
+"""What a partition's load costs its leader, and each of its followers."""
+STRIPE_SHARES = (1.0, 0.3, 0.3)
+"""A stripe's followers count nothing."""
+FIRST_SHARES = (1.0, 0.45, 0.25)
+"""For a new cluster. Its last copies weigh less, so that they even out what the second ones have left."""
 IDLE_LOAD = 5000.0
 """What an idle partition costs, in events a second. It keeps light traffic from causing moves."""
 SPREAD_LOAD = 100_000.0
@@ -94,6 +96,12 @@ class Standing(NamedTuple):
     """For a partition, whether any has stripes. Idle ones would otherwise crowd it onto few nodes before a peak."""
     shunned: frozenset[str] = frozenset()
     """The nodes that were lately to become its replicas, and got nowhere."""
+    usual: tuple[str, ...] = ()
+    """If a slow leader has lately handed over, the plan before that. Other logs must not move to fill its place."""
+
+    @property
+    def weighed(self) -> tuple[str, ...]:
+        return self.usual or self.plan.nodes
 
     @property
     def load(self) -> float:
@@ -105,10 +113,10 @@ class Standing(NamedTuple):
 
     def toll(self, nodes: tuple[str, ...]) -> float:
         spread_per_s = self.striped_per_s or (self.events_per_s if self.group or self.beside_stripes else 0)
-        if spread_per_s < IDLE_LOAD and self.events_per_s < 2 * SPREAD_LOAD:
+        is_swap = {*nodes} == {*self.plan.nodes}
+        if spread_per_s < IDLE_LOAD and self.events_per_s <= (2 * SPREAD_LOAD if is_swap else SPREAD_LOAD / 2):
             return 0.0
-        leader, standby, *others = self.plan.nodes
-        return (SWAP_TOLL if nodes == (standby, leader, *others) else MOVE_TOLL) * self.load**2
+        return (SWAP_TOLL if is_swap else MOVE_TOLL) * self.load**2
 
     @property
     def forced(self) -> bool:
@@ -127,7 +135,7 @@ class Standing(NamedTuple):
     def is_movable(self) -> bool:
         """For balance. A retiring stripe will soon end, and its partition's steps would wait for a new leader."""
         is_retiring = is_stripe(self.plan.partition) and self.group is None
-        return self.led and self.rested and not self.moving and not is_retiring
+        return self.led and self.rested and not (self.moving or self.usual or is_retiring)
 
 
 Nodes = tuple[str, ...]
@@ -140,7 +148,10 @@ def _of_stripe(events_per_s: float) -> float:
 class Layout:
     """The hosts, and the load that the plans put on each."""
 
-    def __init__(self, hosts: Iterable[Host], standings: Iterable[Standing] = ()) -> None:
+    def __init__(
+        self, hosts: Iterable[Host], standings: Iterable[Standing] = (), shares: Sequence[float] = SHARES
+    ) -> None:
+        self._shares = shares
         self._hosts = {host.name: host for host in hosts}
         self._takers = [
             host for host in self._hosts.values() if not host.retired and host.condition <= Condition.SUSPECT
@@ -160,7 +171,7 @@ class Layout:
         """By group. That of None stays empty, since each partition fails by itself."""
         self._disks = Disks((host.machine, host.free_bytes) for host in self._takers)
         for standing in standings:
-            self.move((), standing.plan.nodes, standing.load, standing.group, standing.events_per_s)
+            self.move((), standing.weighed, standing.load, standing.group, standing.events_per_s)
 
     @property
     def machines(self) -> int:
@@ -310,7 +321,7 @@ class Layout:
     def _difference(self, old: Nodes, new: Nodes, load: float, group: int | None) -> dict[str, float]:
         changes: dict[str, float] = defaultdict(float)
         for sign, nodes in (-1, old), (1, new):
-            for name, share in zip(nodes, SHARES if group is None else STRIPE_SHARES, strict=False):
+            for name, share in zip(nodes, self._shares if group is None else STRIPE_SHARES, strict=False):
                 changes[name] += sign * share * load * (self.host(name).handicap if name == nodes[0] else 1.0)
         return changes
 
@@ -322,11 +333,11 @@ def _gain(had: float, change: float) -> float:
 
 def first_plans(hosts: Sequence[Host], placed: Sequence[Standing], partitions: Sequence[int]) -> list[Plan]:
     """Plans for partitions that have none, or nothing while there are too few machines."""
-    layout = Layout(hosts, placed)
+    layout = Layout(hosts, placed, FIRST_SHARES)
     if layout.machines < COPIES:
         return []
     chosen: dict[int, Nodes] = dict.fromkeys(partitions, ())
-    # All leaders first, then all standbys, so that each kind is spread evenly.
+    # All leaders first, then the followers, so that each kind is spread evenly.
     for _ in range(COPIES):
         for partition, nodes in chosen.items():
             if node := layout.best_beside(nodes, partition):
@@ -361,7 +372,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     changed: dict[int, Plan] = {}
 
     def change(standing: Standing, nodes: Nodes) -> None:
-        layout.move(standing.plan.nodes, nodes, standing.load, standing.group, standing.events_per_s)
+        layout.move(standing.weighed, nodes, standing.load, standing.group, standing.events_per_s)
         changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
 
     def is_loss(standing: Standing) -> bool:
@@ -374,7 +385,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
         if standing.forced or standing.promoting or (standing.led and repairs[is_loss(standing)] < REPAIRS_AT_ONCE):
             nodes = _repaired(layout, standing)
             repairs[is_loss(standing)] += nodes != standing.plan.nodes and not standing.promoting
-        if (nodes := _ranked(layout, nodes, standing.route)) != standing.plan.nodes:
+        if (nodes := _ranked(layout, nodes, standing)) != standing.plan.nodes:
             change(standing, nodes)
     # Load that an absent node has shed will soon return to it, or go to its replacement.
     voting = (layout.host(name) for standing in standings for name in standing.plan.nodes)
@@ -424,15 +435,15 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
     return nodes
 
 
-def _ranked(layout: Layout, nodes: Nodes, route: Route) -> Nodes:
-    """Failed nodes go last, and whoever took over from a failed leader stays the leader."""
+def _ranked(layout: Layout, nodes: Nodes, standing: Standing) -> Nodes:
+    """Failed nodes go last, and whoever took over from a failed or slow leader stays the leader."""
 
     def unable(name: str) -> int:
         return max(layout.host(name).condition, Condition.UNKNOWN)
 
-    first = layout.host(nodes[0]).condition
+    first, route = layout.host(nodes[0]).condition, standing.route
     stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader or layout.all_are(nodes, Condition.SUSPECT)
-    leader = nodes[0] if stays and first < Condition.LEAVING else route.leader
+    leader = nodes[0] if stays and first < Condition.LEAVING and not standing.usual else route.leader
     return tuple(sorted(nodes, key=lambda name: (unable(name), name != leader)))
 
 

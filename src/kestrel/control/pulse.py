@@ -1,4 +1,4 @@
-"""Runs a node's `Comparison` with its peers, on a real clock and network."""
+"""Runs a node's `LoopMeter`, and its `Comparison` with its peers, on a real clock and network."""
 
 import asyncio
 import logging
@@ -8,9 +8,11 @@ from collections.abc import Callable, Iterable
 
 from xxhash import xxh3_64_intdigest
 
+from kestrel import resources
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import Member
 from kestrel.cluster.view import ClusterView
+from kestrel.control.lost_time import PROBE_S, WORTH_PROBING, LoopMeter
 from kestrel.control.peer_clocks import PeerClocks
 from kestrel.control.slowness import TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.net.rpc import Network
@@ -37,23 +39,40 @@ def choose_peers(me: Member, stores: Iterable[Member]) -> list[str]:
     return [name for *_, name in sorted(ranked)[:PEERS]]
 
 
+def loop_times() -> tuple[float, float]:
+    """How long this thread has run, and waited for a core."""
+    return time.thread_time(), resources.waited_s()
+
+
 class Pulse:
     def __init__(self, view: ClusterView, network: Network, sync_s: Callable[[], float | None]) -> None:
         self._view, self._network, self._sync_s = view, network, sync_s
         self._comparison = comparison = Comparison()
         self._clocks, self.clock_bounds, self._has_peers = PeerClocks(), ANY_TIME, False
         self._callbacks: list[Callable[[], None]] = []
+        self.meter = LoopMeter(time.monotonic(), time.process_time(), *loop_times())
+        self.on_pace: Callable[[], None] = lambda: None
+        self._next_probe: asyncio.TimerHandle | None = None
         network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping, now_ms())))
         network.listen(Pong, self._hear)
 
     @property
     def slow(self) -> Resource | None:
-        return self._comparison.slow.resource if self._comparison.slow else None
+        return self._comparison.resource
+
+    @property
+    def is_ailing(self) -> bool:
+        """So slow that any other machine should lead."""
+        return self._comparison.slow is not None
+
+    @property
+    def lags(self) -> bool:
+        return self._comparison.lags is not None
 
     @property
     def delays_clients(self) -> bool:
         """A gateway never waits for its disk, so moving clients away from a slow one would only disturb them."""
-        return self.slow not in (None, Resource.DISK)
+        return self.is_ailing and self.slow is not Resource.DISK
 
     @property
     def cut_off(self) -> bool:
@@ -72,6 +91,24 @@ class Pulse:
             await asyncio.sleep(until_tick(TICK_S))
 
     async def run(self) -> None:
+        self.meter = LoopMeter(time.monotonic(), time.process_time(), *loop_times())
+        self._probe(0.0)
+        try:
+            await self._compare()
+        finally:
+            if self._next_probe:
+                self._next_probe.cancel()
+
+    def _probe(self, paused_s: float) -> None:
+        meter = self.meter
+        is_due = meter.probe(time.monotonic(), paused_s, time.process_time())
+        pause_s = PROBE_S if meter.recent.busy > WORTH_PROBING else until_tick(TICK_S)
+        self._next_probe = asyncio.get_running_loop().call_later(pause_s, self._probe, pause_s)
+        if is_due:
+            meter.end_slot(*loop_times())
+            self.on_pace()
+
+    async def _compare(self) -> None:
         chosen_at, children = float("-inf"), ChildrenTime()
         while True:
             began, computed = time.monotonic(), time.process_time()
@@ -81,7 +118,8 @@ class Pulse:
                 self._has_peers |= bool(peers)
             await asyncio.sleep(pause_s := until_tick(TICK_S))
             now, computed_s = time.monotonic(), time.process_time() - computed + children.since_last()
-            self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
+            late_s, meter = max(0.0, now - began - pause_s), self.meter
+            self._tick(Tick(now, late_s, computed_s, self._sync_s(), pause_s, meter.recent, meter.lasting))
 
     def _hear(self, sender: str, pong: Pong) -> None:
         view, now, usual_s = self._view, time.monotonic(), 0.0
@@ -94,17 +132,17 @@ class Pulse:
     def _tick(self, tick: Tick) -> None:
         if self._has_peers:
             self.clock_bounds = self._clocks.bounds(uptime())
-        was_slow, was_cut_off = self.slow, self.cut_off
-        for name in self._comparison.tick(tick):
+        comparison, was_slow, was_ailing, was_cut_off = self._comparison, self.slow, self.is_ailing, self.cut_off
+        for name in comparison.tick(tick):
             self._network.send(name, Ping(tick.now))
         if self.slow != was_slow:
-            if symptom := self._comparison.slow:
+            if symptom := comparison.slow or comparison.lags:
                 log.warning("this machine is slow: a wait for its %s takes %.3f s, and for its peers' %.3f s", *symptom)
-            else:
+            elif not self.slow:
                 log.info("this machine is no longer slow")
         if self.cut_off != was_cut_off:
             log.info("this machine is %s from its peers", "cut off" if self.cut_off else "no longer cut off")
-        if (self.slow, self.cut_off) != (was_slow, was_cut_off):
+        if (self.slow, self.is_ailing, self.cut_off) != (was_slow, was_ailing, was_cut_off):
             for callback in self._callbacks:
                 callback()
 

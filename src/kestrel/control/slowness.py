@@ -11,10 +11,12 @@ from dataclasses import dataclass
 from enum import StrEnum
 from itertools import islice
 from statistics import fmean, median_high, median_low
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct
 
+from kestrel import levels
+from kestrel.log.pace import Pace
 from kestrel.topics import topic
 
 TICK_S = 0.1
@@ -27,8 +29,8 @@ _RELAPSE_S = 600.0
 _WINDOW = 8
 _PAUSE_S = 0.5
 _AFTER_PAUSE_S = 10.0
-_STALLS, _STALLS_WITHIN_S = 3, 10.0
-"""So many pauses earn a leader grace, so its followers would wait out each further one."""
+_STARVED = 0.7
+"""A loop that loses this share of its time is of no use to clients either."""
 _FED = 1 / 3
 """A node whose processes get this much of a core is late for its own work, and for the kernel's that comes with it."""
 _MISSED = 5
@@ -53,7 +55,6 @@ class Tolerance(NamedTuple):
 TOLERANCES = {
     Resource.NETWORK: Tolerance(0.05, 5, 1),
     Resource.DISK: Tolerance(0.3, _WINDOW, 2),
-    Resource.PROCESSOR: Tolerance(0.04, _WINDOW, 2),
 }
 """The network's figure is already a median of peers, and a slow network does the most harm, so it has fewer ticks."""
 
@@ -74,6 +75,7 @@ class Pong(Struct, frozen=True, array_like=True):
     """The longest that its event loop has lately kept a message waiting."""
     slow: bool
     wall_ms: int = 0
+    pace: Annotated[Pace | None, levels.Since(7, ignorable=True)] = None
 
 
 class Tick(NamedTuple):
@@ -86,6 +88,9 @@ class Tick(NamedTuple):
     """What a sync of the log takes, if the node holds one."""
     planned_s: float = TICK_S
     """The pause that was planned before it."""
+    recent: Pace = Pace()
+    lasting: Pace = Pace()
+    """Its loop's, with and without the worst moment."""
 
 
 class Symptom(NamedTuple):
@@ -111,29 +116,32 @@ class _Peer:
 class Comparison:
     def __init__(self) -> None:
         self.slow: Symptom | None = None
+        self.lags: Symptom | None = None
+        """Its loop loses far more time than most, at present. Each log's leader decides what follows from that."""
+        self.resource: Resource | None = None
+        """What is slow, or has lately lagged."""
         self.cut_off = False
         """Most of the peers are silent."""
         self._peers: dict[str, _Peer] = {}
         self._waits: deque[Waits] = deque(maxlen=_WINDOW)
         self._lates: deque[float] = deque([0.0], maxlen=_WINDOW)
-        self._core_waits: deque[float] = deque([0.0], maxlen=_WINDOW)
-        """Also while it was fed. Else of peers that share a core, one with just under a third would look slow."""
+        self._ticks: deque[Tick] = deque(maxlen=_WINDOW)
         self._harmed_at: dict[Resource, float] = {}
         """Since when each resource has had a harmful wait among those that are judged."""
-        self._stalls: deque[Tick] = deque(maxlen=_STALLS)
         self._turn = 0
         self._hold_s = HOLD_S
-        self._slow_until = self._syncs_void_until = float("-inf")
+        self._lagged_at = self._slow_until = self._syncs_void_until = float("-inf")
 
     def compare_with(self, names: Iterable[str]) -> None:
         self._peers = {name: self._peers.get(name) or _Peer() for name in names}
 
     def answer(self, ping: Ping, wall_ms: int = 0) -> Pong:
-        worst: Waits = {Resource.PROCESSOR: max(self._core_waits)}
+        worst: Waits = {}
         for waits in self._waits:
             for resource, wait_s in waits.items():
                 worst[resource] = max(wait_s, worst.get(resource, 0.0))
-        return Pong(ping.sent, worst, max(self._lates), self.slow is not None, wall_ms)
+        pace = self._ticks[-1].recent if self._ticks else None
+        return Pong(ping.sent, worst, max(self._lates), self.slow is not None, wall_ms, pace)
 
     def answered(self, name: str, pong: Pong, now: float, usual_s: float = 0.0) -> None:
         if peer := self._peers.get(name):
@@ -146,11 +154,8 @@ class Comparison:
         heard = [(peer.trip_s, peer.pong) for peer in known if peer.pong and peer.missed < _MISSED]
         self.cut_off = 2 * len(heard) < len(known)
         self._lates.append(tick.late_s)
-        starved = tick.computed_s < _FED * (tick.planned_s + tick.late_s)
-        self._core_waits.append(max(0.0, tick.late_s - tick.computed_s))
-        waits = {Resource.PROCESSOR: self._core_waits[-1] if starved else 0.0}
-        if waits[Resource.PROCESSOR] > _PAUSE_S:
-            self._stalls.append(tick)
+        self._ticks.append(tick)
+        waits: Waits = {}
         if heard:
             waits[Resource.NETWORK] = max(0.0, median_low(trip_s for trip_s, _ in heard) - max(self._lates))
         if tick.late_s > _PAUSE_S:  # A sync that was under way has the pause in its time, and so has their mean.
@@ -159,12 +164,14 @@ class Comparison:
             waits[Resource.DISK] = tick.sync_s
         self._waits.append(waits)
         self._judge([pong for _, pong in heard], tick.now)
+        lagged = Resource.PROCESSOR if tick.now < self._lagged_at + HOLD_S else None
+        self.resource = self.slow.resource if self.slow else lagged
 
         names = list(self._peers)
         harmless_s = TOLERANCES[Resource.NETWORK].harmless_s
         amiss = any(peer.is_overdue(tick.now) or peer.trip_s > harmless_s for peer in self._peers.values())
         amiss = amiss or any(wait_s > TOLERANCES[resource].harmless_s for resource, wait_s in waits.items())
-        if names and not (amiss or self._has_stalled_again(tick.now)):
+        if names and not (amiss or tick.lasting.suffers):
             self._turn += 1
             names = [names[self._turn % len(names)]]
         for peer in map(self._peers.__getitem__, names):
@@ -173,8 +180,10 @@ class Comparison:
         return names
 
     def _judge(self, pongs: Sequence[Pong], now: float) -> None:
-        symptom = next(filter(None, [self._symptom(resource, pongs, now) for resource in Resource]), None)
-        symptom = symptom or self._stalling(pongs, now)
+        symptom = next(filter(None, [self._symptom(resource, pongs, now) for resource in TOLERANCES]), None)
+        if lags := self._lagging(pongs, now):
+            self._lagged_at = now
+        self.lags, symptom = lags, symptom or (lags if self._is_starved() else None)
         if symptom and not self.slow:
             if 2 * (1 + sum(pong.slow for pong in pongs)) > 1 + len(pongs):
                 return  # Most machines must be left to do the work.
@@ -185,21 +194,20 @@ class Comparison:
         elif now >= self._slow_until:
             self.slow = None
 
-    def _has_stalled_again(self, now: float) -> bool:
-        """Only while peers that shared the last pause still have it in their windows."""
-        if len(stalls := self._stalls) < _STALLS:
-            return False
-        return stalls[-1].now < stalls[0].now + _STALLS_WITHIN_S and now < stalls[-1].now + _WINDOW * TICK_S / 2
+    def _lagging(self, pongs: Sequence[Pong], now: float) -> Symptom | None:
+        if not (own := self._ticks[-1].lasting).suffers:
+            self._harmed_at.pop(Resource.PROCESSOR, None)
+            return None
+        asked_after = self._harmed_at.setdefault(Resource.PROCESSOR, now) + TICK_S / 2
+        theirs = [pong.pace for pong in pongs if pong.pace and pong.sent > asked_after]
+        if len(theirs) < 2 or 2 * sum(map(own.loses_far_more_than, theirs)) <= len(theirs):
+            return None
+        return Symptom(Resource.PROCESSOR, own.wait_s, median_high(pace.wait_s for pace in theirs))
 
-    def _stalling(self, pongs: Sequence[Pong], now: float) -> Symptom | None:
-        """A whole pause is one tick, which `_symptom` forgives. Pauses count only if the peers have cores to spare."""
-        if not self._has_stalled_again(now):
-            return None
-        last, resource = self._stalls[-1], Resource.PROCESSOR
-        theirs = [pong.worst.get(resource, 0.0) for pong in pongs if pong.sent > last.now + TICK_S / 2]
-        if len(theirs) < 2 or median_high(theirs) > TOLERANCES[resource].harmless_s:
-            return None
-        return Symptom(resource, last.late_s, median_high(theirs))
+    def _is_starved(self) -> bool:
+        seconds = sum(tick.planned_s + tick.late_s for tick in self._ticks)
+        is_fed = sum(tick.computed_s for tick in self._ticks) >= _FED * seconds
+        return self._ticks[-1].lasting.lost >= _STARVED and not is_fed
 
     def _symptom(self, resource: Resource, pongs: Sequence[Pong], now: float) -> Symptom | None:
         harmless_s, ticks, forgiven = TOLERANCES[resource]

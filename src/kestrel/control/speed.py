@@ -9,43 +9,14 @@ from collections.abc import Iterable
 from itertools import repeat
 from statistics import median, median_low
 
-import psutil
-
-from kestrel import resources
-
 FIRST_SAMPLES, SAMPLES = 9, 15
+LOSSES = 61
+"""Samples. Time must be lost in most of them, so a fault of seconds moves no replica."""
 TOLERATED = 1.2
 """Like machines measure this far apart."""
 MOST_HANDICAP = 3.0
-STEAL_EVERY_S = 1.0
-STEAL_HALF_LIFE = 120
-"""In samples. A host withholds less once its guest leads less, so leaders would otherwise come straight back."""
 _PROBE_STEPS = 5000
 _PROBE_TRIES = 3
-_LEAST_GIVEN_S = 0.8
-"""The kernel counts in steps of 10 ms, so the ratio on a nearly idle machine would be noise."""
-
-
-class Steal:
-    """The time in which a virtual machine's cores had work, but its host ran something else.
-
-    Linux counts it neither as a thread's CPU time nor as its wait for a core.
-    """
-
-    def __init__(self) -> None:
-        self._given_s = self._stolen_s = 0.0
-        self.stretch()
-
-    def stretch(self) -> float:
-        """How many times as long it has made work take, since the last call."""
-        try:
-            times = psutil.cpu_times()
-        except OSError:
-            return 1.0
-        total_s = times.user + times.nice + times.system + times.irq + times.softirq
-        given_s, stolen_s = total_s - self._given_s, times.steal - self._stolen_s
-        self._given_s, self._stolen_s = total_s, times.steal
-        return 1 + max(0.0, stolen_s) / max(_LEAST_GIVEN_S, given_s)
 
 
 class Speedometer:
@@ -53,29 +24,19 @@ class Speedometer:
 
     def __init__(self) -> None:
         self._samples: deque[float] = deque(maxlen=SAMPLES)
-        self._ran_s, self._waited_s = time.thread_time(), resources.waited_s()
-        self._steal, self._last_stretch, self._withheld = Steal(), 1.0, 0.0
+        self._losses: deque[float] = deque([0.0] * LOSSES, maxlen=LOSSES)
 
     @property
     def work_us(self) -> int:
-        """The time that a fixed piece of work takes here, with waits for a core or the host. 0 until that is known.
-
-        The host's part counts twice, since it comes in long slices, and holds up the network and the disk too.
-        """
+        """The time that a fixed piece of work takes here, with what the loop usually loses. 0 until that is known."""
         is_known = len(self._samples) >= FIRST_SAMPLES
-        return round(1e6 * median(self._samples) * (1 + self._withheld) ** 2) if is_known else 0
+        given = max(1 - median(self._losses), 1 / MOST_HANDICAP / TOLERATED)
+        return round(1e6 * median(self._samples) / given) if is_known else 0
 
-    def sample(self) -> None:
-        probe_s = min(_time_probe() for _ in range(_PROBE_TRIES))
-        ran_s, waited_s = time.thread_time(), resources.waited_s()
-        stretch = 1 + max(0.0, waited_s - self._waited_s) / max(1e-6, ran_s - self._ran_s)
-        self._samples.append(probe_s * stretch)
-        self._ran_s, self._waited_s = ran_s, waited_s
-
-    def sample_steal(self) -> None:
-        """Call it every `STEAL_EVERY_S`."""
-        before, self._last_stretch = self._last_stretch, self._steal.stretch()
-        self._withheld = max(min(before, self._last_stretch) - 1, self._withheld * 0.5 ** (1 / STEAL_HALF_LIFE))
+    def sample(self, lost: float) -> None:
+        """Call it every two seconds or so, with the loop's `Pace.lost`."""
+        self._samples.append(min(_time_probe() for _ in range(_PROBE_TRIES)))
+        self._losses.append(lost)
 
 
 def _time_probe() -> float:

@@ -102,7 +102,7 @@ class PartitionStatus(Struct, frozen=True, kw_only=True):
     term: int
     replicas: list[ReplicaStatus]
     planned: tuple[str, ...]
-    """Where the coordinator wants it: the leader, the standby and the third replica."""
+    """Where the coordinator wants it: the leader, and then its followers."""
     position: int
     events_per_s: float
     lag_ms: int

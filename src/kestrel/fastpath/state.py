@@ -1,4 +1,4 @@
-"""What one replica has made of its committed log: the timeline always, and the fast path on leader and standby."""
+"""What one replica has made of its committed log: the timeline always, and the fast path once it is warm."""
 
 import logging
 from bisect import bisect_left, bisect_right

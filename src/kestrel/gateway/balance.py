@@ -8,15 +8,15 @@ time. See `journal/tls-in-the-node.md`.
 import asyncio
 import math
 import random
-import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from statistics import median_low
+from itertools import count
+from statistics import fmean, median_low
 
 from msgspec import Struct
 
-from kestrel import resources
-from kestrel.control.speed import Steal
+from kestrel.control.pulse import Pulse
+from kestrel.http.connection import Connection
 from kestrel.http.server import Server
 from kestrel.net.rpc import Network
 from kestrel.times import until_tick
@@ -42,6 +42,12 @@ ROUND_S = 1.0
 LASTING_ROUNDS = 3
 FUTILE_ROUNDS = 3
 REST_ROUNDS = 60
+STEPS = 4
+"""In each round, a slow gateway sends senders away so many times."""
+LEAVING_SHARE = 0.08
+"""Of its senders, in one step. All at once, their handshakes would hold up the clients and the other gateways."""
+LONG_WAIT_S = 0.01
+"""It keeps as many senders as let a message wait less than this for its loop."""
 _PEERS = 5
 
 
@@ -83,32 +89,70 @@ class Shedding:
         return surplus
 
 
+class Leaving:
+    """How many senders a gateway on a slow machine sends away in each step. Pure.
+
+    Senders that know no other gateway come straight back, so it sends away only as many as it had at first.
+    """
+
+    def __init__(self) -> None:
+        self._had = self._gone = self._calm = 0
+
+    def review(self, senders: int, is_slow: bool) -> int:
+        self._calm = 0 if is_slow else self._calm + 1
+        if self._calm > STEPS * LASTING_ROUNDS or not self._gone:
+            self._had, self._gone = senders, 0
+        leaving = min(senders, math.ceil(LEAVING_SHARE * self._had), self._had - self._gone) if is_slow else 0
+        self._gone += leaving
+        return leaving
+
+
 class Balance:
     def __init__(
-        self, network: Network, gateways: Callable[[], list[str]], server: Server, leads: Callable[[], bool]
+        self,
+        network: Network,
+        gateways: Callable[[], list[str]],
+        server: Server,
+        leads: Callable[[], bool],
+        pulse: Pulse,
     ) -> None:
         self._network, self._gateways, self._server, self._leads = network, gateways, server, leads
-        self._busy = 0.0
+        self._pulse, self._busy = pulse, 0.0
         self._heard: dict[str, float] = {}
         network.listen(Load, self._hear)
 
     async def run(self) -> None:
-        shedding, server, steal = Shedding(self._server.relay is not None), self._server, Steal()
-        while True:
-            began, before = time.monotonic(), resources.runnable_s()
-            await asyncio.sleep(until_tick(ROUND_S))
-            busy = (resources.runnable_s() - before) * steal.stretch() / (time.monotonic() - began)
-            self._busy = busy + LEADING * self._leads()
-            peers, self._heard = list(self._heard.values()), {}
-            senders = [each for each in server.connections if each.sends_events] if busy >= BUSY else []
-            others = [name for name in self._gateways() if name != self._network.name] if senders else []
-            for connection in random.sample(senders, shedding.review(len(senders), self._busy, peers, len(others))):
-                connection.dismiss()
-            for name in random.sample(others, min(_PEERS, len(others))):
-                self._network.send(name, Load(self._busy, asking=True))
+        shedding, leaving, pulse = Shedding(self._server.relay is not None), Leaving(), self._pulse
+        busy = deque([0.0], STEPS)
+        for step in count(1):
+            await asyncio.sleep(until_tick(ROUND_S / STEPS))
+            pace = pulse.meter.recent
+            busy.append(pace.busy + pace.lost)
+            is_slow = pulse.lags and pace.wait_s > LONG_WAIT_S
+            senders = self._senders() if is_slow else []
+            _dismiss(senders, leaving.review(len(senders), is_slow))
+            if step % STEPS == 0:
+                self._compare(shedding, fmean(busy))
+
+    def _compare(self, shedding: Shedding, busy: float) -> None:
+        self._busy = busy + LEADING * self._leads()
+        peers, self._heard = list(self._heard.values()), {}
+        senders = self._senders() if busy >= BUSY else []
+        others = [name for name in self._gateways() if name != self._network.name] if senders else []
+        _dismiss(senders, shedding.review(len(senders), self._busy, peers, len(others)))
+        for name in random.sample(others, min(_PEERS, len(others))):
+            self._network.send(name, Load(self._busy, asking=True))
+
+    def _senders(self) -> list[Connection]:
+        return [each for each in self._server.connections if each.sends_events]
 
     def _hear(self, sender: str, load: Load) -> None:
         if not load.asking:
             self._heard[sender] = load.busy
         else:
             self._network.send(sender, Load(self._busy))
+
+
+def _dismiss(senders: list[Connection], number: int) -> None:
+    for connection in random.sample(senders, number):
+        connection.dismiss()

@@ -133,7 +133,8 @@ class Front:
                 tasks.create_task(self._types.run())
                 tasks.create_task(self._marks.run())
                 tasks.create_task(self._stated_clocks.run())
-                tasks.create_task(Balance(self._node.network, self._peers, self.server, self._leads).run())
+                balance = Balance(self._node.network, self._peers, self.server, self._leads, self._node.pulse)
+                tasks.create_task(balance.run())
             if self._readers is not None:
                 tasks.create_task(self._readers.run())
 
@@ -176,6 +177,12 @@ class Front:
         yield reading("http_running_requests", "Requests being worked on, ingest apart.", running)
         yield reading("read_cache_bytes", "Windows held in memory for readers.", serving.cached_bytes)
         yield reading("http_incoming_bytes", "Request bodies being received.", server.incoming_bytes)
+        pace = node.pulse.meter.recent
+        yield reading(
+            "event_loop_busy_ratio", "The share of the time in which the node's loop has just run.", pace.busy
+        )
+        yield reading("event_loop_lost_ratio", "The share in which it had work, and was not running.", pace.lost)
+        yield reading("event_loop_wait_seconds", "How long a message has just waited for it.", pace.wait_s)
         queued_bytes = self._ingest.dispatcher.queued_bytes if self._ingest else 0
         yield reading("ingest_queued_bytes", "Events that wait for a leader.", queued_bytes)
         yield reading(

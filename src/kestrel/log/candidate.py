@@ -50,10 +50,12 @@ _OBSTACLES = {Phase.READ: Obstacle.STORE, Phase.FENCE: Obstacle.COPIES, Phase.SW
 
 
 class Candidate:
-    def __init__(self, replica: "Replica", now: Now, phase: Phase) -> None:
+    def __init__(self, replica: "Replica", now: Now, phase: Phase, relieved: str = "") -> None:
         self.replica = replica
         self.log = replica.log
         self.is_uninvited = phase is Phase.PRE_VOTE
+        self.relieved = relieved
+        """The leader, if it has asked for this because it is slow."""
         self.peers = {node: Peer(node) for node in replica.others()}
         self._replies: dict[str, Fenced] = {}
         self._late: dict[str, Fenced] = {}
@@ -61,6 +63,8 @@ class Candidate:
         self._witness = Witness()
         self._asked_for_witness = False
         self._latest_clock = now.wall_ms
+        self.began: dict[Phase, float] = {}
+        """When each phase did."""
         self._enter(phase, now)
 
     def waiting(self) -> str:
@@ -135,6 +139,7 @@ class Candidate:
 
     def _enter(self, phase: Phase, now: Now) -> None:
         self.phase = phase
+        self.began.setdefault(phase, now.monotonic)
         self._progress = self._due = now.monotonic
 
     def _go_without_source(self, now: Now) -> None:
@@ -246,7 +251,8 @@ class Candidate:
         if log.synced == log.last and sum(bool(voter.incarnation) for voter in voters) >= 2:
             old = replica.route
             loss = self._loss(not whole) if not whole or rests_on_crashed_runs(old, self._replies) else old.loss
-            self._next = Route(old.partition, voters, old.term + 1, replica.node, log.last + 1, old.change + 1, loss)
+            term = old.term + 1, replica.node, log.last + 1, old.change + 1
+            self._next = Route(old.partition, voters, *term, loss, self.relieved if replica.level >= 7 else "")
             self._enter(Phase.SWAP, now)
             self._ask(now)
 

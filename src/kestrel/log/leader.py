@@ -9,6 +9,7 @@ from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.logtime import Dating
 from kestrel.log.messages import Ack, Append, Fitness, Handover, Probe, SwapRoute
+from kestrel.log.pace import SLOW_LOST
 from kestrel.log.peer import Peer
 from kestrel.log.route import Route, Voter
 from kestrel.log.timing import Now
@@ -21,11 +22,11 @@ ALWAYS = float("inf")
 
 
 class Leader:
-    def __init__(self, replica: "Replica", now: Now, peers: dict[str, Peer]) -> None:
+    def __init__(self, replica: "Replica", now: Now, peers: dict[str, Peer], stands_in: bool = False) -> None:
         self.replica = replica
         self.log = replica.log
         self.peers = peers
-        self.standbys: tuple[str, ...] = ()
+        self.standbys = tuple(replica.others())
         self.stalled = False
         self.confirmed = NEVER
         """A quorum still followed this leader when it was sent the heartbeat of this round."""
@@ -39,6 +40,9 @@ class Leader:
         self._hurried: Peer | None = None
         self._proposed: Route | None = None
         self._successor, self._draining, self._invite_at = "", False, NEVER
+        self._is_slow = False
+        self._stands_in = stands_in
+        """It has relieved a slow leader, and the plan does not show that yet."""
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -126,14 +130,15 @@ class Leader:
         replica = self.replica
         replica.commit = max(replica.commit, int(self._quorum(self.log.synced, lambda peer: peer.synced, 0)))
         self.confirmed = max(self.confirmed, self._quorum(ALWAYS, lambda peer: peer.round, NEVER))
-        if now.monotonic - self._reviewed >= timing.HEARTBEAT or replica.fitness is not self._reviewed_as:
+        every_s = timing.HEARTBEAT if replica.pacing.suffering_since == ALWAYS else timing.HEARTBEAT / 4
+        if now.monotonic - self._reviewed >= every_s or replica.fitness is not self._reviewed_as:
             self._review(now)
         if now.monotonic - self._appended >= self._tick_s and self.accepting(now):
             self.append(now, self.stamp(now))
         self._replicate(now)
         is_due = self._successor and now.monotonic >= self._invite_at
         if is_due and (replica.commit == self.log.last or not self._draining):
-            replica.send(self._successor, Handover(replica.route, self.log.last))
+            replica.send(self._successor, Handover(replica.route, self.log.last, self._is_slow))
             self._invite_at = now.monotonic + timing.HANDOVER / 3  # It may be lost, or overtaken by an entry.
             if self._invite_at > self._handing_over + timing.HANDOVER:
                 self._successor = ""
@@ -198,7 +203,7 @@ class Leader:
         self._in_the_way = one_syncs and now.monotonic - self._committed > timing.CAMPAIGN
         voters = {(voter.node, voter.incarnation) for voter in replica.route.voters}
         voting = {node: peer for node, peer in up.items() if (node, peer.incarnation) in voters}
-        self._choose_standbys(voting, now)
+        self._choose_standbys(voting)
         if voting and self.fenced_since is None and replica.plan.trust_disks_in_term == replica.route.term:
             # The order is not needed after all. A new term voids it, or it would act on some later failure.
             self.fenced_since = now.monotonic
@@ -217,19 +222,20 @@ class Leader:
         self._asked = now.monotonic
         self.replica.meta_requests.append(request)
 
-    def _choose_standbys(self, voting: dict[str, Peer], now: Now) -> None:
-        """The best-placed replica folds. A warm one keeps folding until that one is warm too.
+    def _choose_standbys(self, voting: dict[str, Peer]) -> None:
+        """Both followers fold, since either may be slow when the leader is, and a fold outlasts a short fault.
 
-        While none is warm, the planned one keeps its half-built fold through a stall, or it might never finish.
-        So does a leader that has just handed over, and answers too late to vote at first.
+        Only one that is out of room stops, if the other is warm and well. It begins again once it is well itself.
+        The first would take over.
         """
-        placed = [node for node in self.replica.plan.nodes + self.replica.route.nodes if node != self.replica.node]
-        order = sorted((node for node in placed if node in voting), key=lambda node: voting[node].fitness)
-        warm = [node for node in order if voting[node].warm]
-        early = self.peers.values() if now.monotonic - self._began < timing.CAMPAIGN else ()
-        folding = {*self.standbys, *(peer.node for peer in early if peer.warm or not peer.incarnation)}
-        building = [node for node in placed[:1] if node in folding]
-        self.standbys = tuple(dict.fromkeys(order[:1] + (warm[:1] or building))) if order else self.standbys
+        replica = self.replica
+        placed = dict.fromkeys(replica.plan.nodes + replica.route.nodes)
+        followers = [node for node in placed if node in replica.route.nodes and node != replica.node]
+        followers.sort(key=lambda node: (0, voting[node].fitness) if node in voting and voting[node].warm else (1, 0))
+        if any(peer.warm and peer.fitness is Fitness.FIT for peer in voting.values()):
+            least = {node: Fitness.FULL if node in self.standbys else Fitness.AILING for node in followers}
+            followers = [node for node in followers if self.peers[node].fitness < least[node]]
+        self.standbys = tuple(followers)
 
     def _next_promotion(self, newcomers: list[Peer]) -> Route | None:
         """Promote one replica that has caught up, provided that all that is committed is on two of the new voters."""
@@ -257,18 +263,41 @@ class Leader:
         return None
 
     def _hand_over(self, voting: dict[str, Peer], current: list[Peer], now: Now) -> None:
-        replica = self.replica
-        wanted = replica.plan.nodes[:1] if replica.node in replica.plan.nodes else replica.plan.nodes
+        replica, is_slow = self.replica, False
         ready = {node: peer for node, peer in voting.items() if peer.warm and peer in current}
         if not replica.warm and now.monotonic - self._began > timing.SILENCE:
             # Nothing is served until the leader is warm, so any warm replica is better.
             heirs = sorted(ready, key=lambda node: ready[node].fitness)
         elif len(voting) == 2:
-            heirs = [node for node in wanted if node in ready and ready[node].fitness <= replica.fitness]
+            as_fit = {node: peer for node, peer in ready.items() if peer.fitness <= replica.fitness}
+            heirs = [node for node in self._planned(now) if node in as_fit]
             heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
+            if is_slow := not heirs:
+                heirs = self._quicker(as_fit)
         else:  # Commits would still need this node, so only a defect is worth a handover.
             heirs = [node for node, peer in ready.items() if replica.has_defect and peer.fitness < replica.fitness]
         if heirs:
-            self._successor, self._handing_over = heirs[0], now.monotonic
+            self._successor, self._handing_over, self._is_slow = heirs[0], now.monotonic, is_slow
             # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.
-            self._draining = replica.fitness is not Fitness.AILING
+            self._draining = replica.fitness is not Fitness.AILING and not is_slow
+            if is_slow:
+                replica.pacing.gave_up(now.monotonic - self._began, now.monotonic)
+
+    def _planned(self, now: Now) -> tuple[str, ...]:
+        """Those that the plan would have lead. One from before a slow leader was relieved must not undo that."""
+        node, nodes = self.replica.node, self.replica.plan.nodes
+        if node not in nodes:
+            return nodes
+        self._stands_in &= node != nodes[0]
+        if self._stands_in:
+            pace = self.peers[nodes[0]].pace
+            if now.monotonic - self._began < timing.CAMPAIGN or (pace and pace.lost >= SLOW_LOST / 2):
+                return ()
+        return nodes[:1]
+
+    def _quicker(self, peers: dict[str, Peer]) -> list[str]:
+        """Peers may have begun to suffer at the same moment, so what they said before that is no comparison."""
+        since = self.replica.pacing.suffering_since + timing.PACE_AGE
+        return self.replica.pacing.better(
+            {n: peer.pace for n, peer in peers.items() if peer.pace and peer.round > since}
+        )

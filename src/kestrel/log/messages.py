@@ -1,11 +1,14 @@
 """What replicas say to each other, and ask of the metadata store."""
 
 from enum import IntEnum
+from typing import Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.logtime import Face
+from kestrel.log.pace import Pace
 from kestrel.log.route import Route
 
 
@@ -40,6 +43,7 @@ class Append(_Message, frozen=True):
     stalled: bool = False
     """The leader hears no quorum, or none that can commit, so this is no reason to keep it."""
     standbys: tuple[str, ...] = ()
+    """The followers that fold. The first is the first to take over."""
     clear_damage: tuple[str, int] | None = None
     """This run of the receiver may clear its disk's mark of damage, once it holds the log up to this position."""
     seen_synced: int = 0
@@ -67,6 +71,7 @@ class Ack(_Message, frozen=True):
     fitness: Fitness
     marked: bool = False
     """A restart may still find the mark of damage on its disk, so it must not be promoted yet."""
+    pace: Annotated[Pace | None, levels.Since(7, ignorable=True)] = None
 
 
 class PreVote(_Message, frozen=True):
@@ -113,6 +118,8 @@ class Handover(_Message, frozen=True):
 
     last: int
     """Where the leader stopped writing. A receiver that holds more knows that it has since given up waiting."""
+    is_slow: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    """The cause is that the leader's loop loses time."""
 
 
 class Moved(_Message, frozen=True):

@@ -6,6 +6,7 @@ from kestrel.errors import Unreadable
 from kestrel.log.entry import Entry, Log, Snapshot
 from kestrel.log.logtime import Face, Sample
 from kestrel.log.messages import Ack, Fitness
+from kestrel.log.pace import Pace
 
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
@@ -37,6 +38,7 @@ class Peer:
         self.told = float("-inf")
         self.warm = self.marked = False
         self.fitness = Fitness.FIT
+        self.pace: Pace | None = None
         self.clock: Sample | None = None
         self.face = Face(0)
         self.sent: int | None = None
@@ -56,7 +58,7 @@ class Peer:
         elif self.sent is None or (ack.gap and ack.round > self._rewound):
             self._rewind(ack.last)
         self.synced, self.round, self.heard = max(self.synced, ack.synced), ack.round, now
-        self.warm, self.fitness, self.marked = ack.warm, ack.fitness, ack.marked
+        self.warm, self.fitness, self.marked, self.pace = ack.warm, ack.fitness, ack.marked, ack.pace
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         self.clock, self.face = Sample(ack.clock.wall_ms, ack.round, now).after(self.clock), ack.clock

@@ -9,7 +9,9 @@ A fence needs no disk: only the incarnation named in a voter is ever counted, an
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import pairwise
 
+from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, Progress
@@ -29,6 +31,7 @@ from kestrel.log.messages import (
     PreVote,
     Pull,
 )
+from kestrel.log.pace import Pacing
 from kestrel.log.peer import read_after
 from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
@@ -74,6 +77,8 @@ class Replica:
         self.candidate: Candidate | None = None
         self.takeovers = 0
         """From a silent leader. Handovers don't count. The host collects them."""
+        self._phases: list[tuple[str, float]] = []
+        """Of the takeover that made it the leader, with when each began."""
         self.fenced = False
         self.diverged = False
         """It holds the effects of records that a `Loss` left behind. The host must start another run."""
@@ -81,6 +86,10 @@ class Replica:
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
         """Set by the host."""
+        self.pacing = Pacing()
+        """Fed by the host."""
+        self.level: int = levels.PREVIOUS
+        """Set by the host during a takeover: the cluster's."""
         self.is_planned = False
         """Set by the host during a takeover: this is a stripe that is not known to have opened."""
         self.has_defect = False
@@ -194,6 +203,11 @@ class Replica:
     def obstacle(self) -> Obstacle | None:
         return self.stuck.obstacle
 
+    def describe_takeover(self, now: Now) -> str:
+        """The milliseconds in each phase, for the node's log."""
+        phases, self._phases = [*self._phases, ("", now.monotonic)], []
+        return ", ".join(f"{name} {1000 * (end - began):.0f}" for (name, began), (_, end) in pairwise(phases))
+
     def others(self) -> list[str]:
         return [node for node in dict.fromkeys(self.route.nodes + self.plan.nodes) if node != self.node]
 
@@ -220,9 +234,13 @@ class Replica:
         self._sources.clear()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
-            self.leader = Leader(self, now, candidate.peers if candidate else {})
+            self.leader = Leader(
+                self, now, candidate.peers if candidate else {}, bool(candidate and candidate.relieved)
+            )
             self.takeovers += bool(candidate and candidate.is_uninvited and old.leader)  # A new log had none.
             self._standbys = (self.node,)
+            phases = candidate.began.items() if candidate else ()
+            self._phases = [*((phase.name.lower(), at) for phase, at in phases), ("opening", now.monotonic)]
             skipped = route.loss.resume - self.log.last if route.loss else 0
             self.leader.append(now, self.leader.stamp(now), count=max(1, skipped))
 
@@ -263,7 +281,7 @@ class Replica:
                 snapshot, entries = read_after(self.log, message.after)
                 self.send(sender, Append(self.route, message.after, self.commit, NEVER, entries, snapshot, True))
             case Handover() if self.log.last <= message.last and self.eligible and not self.candidate:
-                self.candidate = Candidate(self, now, Phase.READ)
+                self.candidate = Candidate(self, now, Phase.READ, sender if message.is_slow else "")
 
     def poll(self, now: Now) -> None:
         self._note_progress()
@@ -434,7 +452,8 @@ class Replica:
                 marked = log.damaged or log.synced == 0 < log.last
                 face = self.watch.face(now, log.last_time)
                 state = (source.round, face, source.gap, self.fenced, self.warm, self.fitness, marked)
-                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
+                pace = self.pacing.offer(now.monotonic)
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, pace))
 
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:
@@ -475,7 +494,7 @@ class Replica:
 
     def _patience(self) -> float:
         if self.voting:
-            rank = 0 if self.warm else 1
+            rank = 0 if self.warm and self._standbys[:1] in ((), (self.node,)) else 1
         else:
             # Nodes that restart together come up some tenths of a second apart, and the planned leader should win.
             rank = 2 + 2 * (self.plan.nodes.index(self.node) if self.node in self.plan.nodes else 3)

@@ -10,7 +10,7 @@ HEARTBEAT = 0.09
 TICK = 0.5
 """An idle leader appends a clock tick this often."""
 SILENCE = 0.5
-"""The standby campaigns after this long without its leader."""
+"""The first standby campaigns after this long without its leader."""
 RANK_DELAY = 0.25
 """Each less suitable replica waits this much longer."""
 AGREE_SILENCE = 0.35
@@ -26,6 +26,8 @@ CAMPAIGN = 3.0
 """A takeover that makes no progress for this long starts again."""
 HANDOVER = 1.0
 HANDOVER_RETRY = 10.0
+PACE_AGE = 0.05
+"""The most by which the pace in an acknowledgement trails a busy follower's."""
 
 
 class Now(Struct, frozen=True, gc=False):

@@ -37,8 +37,9 @@ from kestrel.configure import leader as configuring
 from kestrel.control import api as control_api
 from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
-from kestrel.control.effort import IDLE, LEAST_FREE, Efforts, FreeCores, Usage
+from kestrel.control.effort import IDLE, LEAST_FREE, STANDBY, Efforts, FreeCores, Usage
 from kestrel.control.pulse import Pulse
+from kestrel.control.slowness import Resource
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
 from kestrel.epochs import recounting, staging
@@ -126,6 +127,7 @@ class Node:
         self.control = Control(self)
         self.pulse = Pulse(view, self.network, lambda: self.wal.sync_seconds if self.partitions else None)
         self.pulse.on_change(self.replication.poll_all)
+        self.pulse.on_pace = self._tell_pace
         self.rejections = Rejections(config.dir / "rejections.json")
         self.api = Api() if Role.GATEWAY in config.roles else None
         loss_api.install(
@@ -152,7 +154,7 @@ class Node:
     def fitness(self) -> Fitness:
         if self.full:
             return Fitness.FULL
-        is_ailing = self.pulse.slow or self._monotonic < self._ailing_until or self.control.is_cut_from_store
+        is_ailing = self.pulse.is_ailing or self._monotonic < self._ailing_until or self.control.is_cut_from_store
         return Fitness.AILING if is_ailing else Fitness.FIT
 
     @property
@@ -195,12 +197,13 @@ class Node:
             *self.control.troubles.describe(),
             *self.network.refusals[:_MOST_REFUSALS],
         )
+        failed_trial = any(each.replica.pacing.failed_trial(now) for each in self.partitions.values())
         return NodeReport(
             ready=self.ready,
             missing_files=self.files.holdings.missing,
             partitions=partitions,
             archive=self.config.archive if Role.STORE in self.config.roles else None,
-            slow=self.pulse.slow or "",
+            slow=self.pulse.slow or (Resource.PROCESSOR if failed_trial else ""),
             alarms=alarms,
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,
@@ -261,6 +264,12 @@ class Node:
         self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()):
             self.fail(error)
+
+    def _tell_pace(self) -> None:
+        meter, now = self.pulse.meter, time.monotonic()
+        for number, partition in self.partitions.items():
+            cost = (1 - STANDBY) * self.efforts.of_logs.get(number, IDLE).cores
+            partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now)
 
     async def _watch_health(self) -> None:
         while True:

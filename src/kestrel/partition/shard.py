@@ -314,6 +314,8 @@ class Shard(ABC):
 
     def _poll_replica(self, now: Now) -> None:
         self._brief()
+        if self.replica.candidate:
+            self.replica.level = self.node.view.level
         self.replica.poll(now)
         self.seen_synced = self.log.synced
 
@@ -336,6 +338,9 @@ class Shard(ABC):
         elif self.fold:
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
             self._served_through = term, 0
+            if term > 2 and (phases := self.replica.describe_takeover(now)):
+                whose = f" for slow {relieved}" if (relieved := self.replica.route.relieved) else ""
+                logger.info("partition %d: leading term %d%s, after these ms: %s", self.number, term, whose, phases)
 
     def _may_serve(self) -> bool:
         """A leader that stops serving forgets its records under way. So it waits for them, as a new one does."""

@@ -31,7 +31,7 @@ AGAIN_S = 0.1
 async def fetch_among_planned(node: Host, stripe: StripeShard, runs: Sequence[RunRef]) -> None:
     """Gets what it can, one file at a time. For each large run, one node asks its holders, and the others ask that."""
     planned, name = layouts.read(node.view.documents, home_of(stripe.number)).planned, stripe.node.name
-    folding = {each for number in planned if (plan := node.view.plans.get(number)) for each in plan.nodes[:2]}
+    folding = {each for number in planned if (plan := node.view.plans.get(number)) for each in plan.nodes}
     large = [run for run in runs if run.file.share is None and run.file.size >= LARGE_BYTES]
     peers = sorted(folding.difference(*(run.file.holders for run in large)))
     others = [(run, peer) for run, peer in zip(large, cycle(peers)) if peer != name]

@@ -33,6 +33,7 @@ async def story(world):
         faults.repeat(faults.outages, faults.calm),
         faults.repeat(faults.losses, asyncio.Lock()),
         *([faults.repeat([faults.resize], asyncio.Lock())] if random.random() < 0.5 else []),
+        *([faults.repeat([faults.slow_machine], asyncio.Lock())] if world.has_slow_machines else []),
     )
     sending.cancel()
     await promises.converges(world, traffic.saved)
@@ -104,6 +105,13 @@ class Faults:
         await self._a_while()
         for process in processes:
             self.world.loop.resume(process)
+
+    async def slow_machine(self):
+        share, slice_s = self.random.choice([0.3, 0.5, 0.8]), self.random.choice([0.05, 0.1, 0.3])
+        slowing = [asyncio.create_task(process.stutter(share, slice_s)) for process in self._processes()]
+        await self._a_while()
+        for task in slowing:
+            task.cancel()
 
     async def cut_off(self):
         self.world.cut_off = {process.name for process in self._processes()}

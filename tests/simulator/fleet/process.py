@@ -25,6 +25,9 @@ class Process:
         self.context = contextvars.Context()
         self.context.run(OWNER.set, self)
         self.tasks = {}
+        self.busy = 0.0
+        """The share of the time in which its loop seems to compute, unless it is stopped."""
+        self._ran_s, self._ran_until = 0.0, world.loop.time()
         self.node = self.network = None
         """It has a network once it listens."""
         self.spawn(self._run())
@@ -42,6 +45,27 @@ class Process:
         """The CPU time that its loop would have used."""
         work = map(work_of, self.node.partitions.values())
         return self.world.loop_s_per_byte * sum(each.role * each.total_bytes for each in work)
+
+    def ran_s(self):
+        """What its clock of CPU time shows."""
+        now = self.world.loop.time()
+        self._ran_s, self._ran_until = self._ran_s + self.busy * max(0.0, now - self._ran_until), now
+        return self._ran_s
+
+    async def stutter(self, share=0.5, slice_s=0.02, only_while=lambda: True):
+        """It loses that share of its time, in slices, until this is cancelled."""
+        loop = self.world.loop
+        while self.alive:
+            stopped_s = slice_s * self.world.random.uniform(0.5, 1.5)
+            if only_while() and not self.paused:
+                self.ran_s()
+                self.paused = True
+                try:
+                    await asyncio.sleep(stopped_s)
+                finally:
+                    self._ran_until = loop.time()
+                    loop.resume(self)
+            await asyncio.sleep(stopped_s * (1 - share) / share)
 
     def crash(self):
         """An arbitrary part of the log that was not yet synced reaches the disk."""

@@ -56,7 +56,7 @@ def _clocks(loop):
         "time.clock_gettime": lambda clock: 1000 + loop.time(),
         "time.time": lambda: START_S + loop.time(),
         "time.time_ns": lambda: START_S * 10**9 + int(1e9 * loop.time()),
-        "time.process_time": float,
+        "time.process_time": lambda: OWNER.get().ran_s() if OWNER.get() else 0.0,
     }
 
 
@@ -79,7 +79,8 @@ def _machine():
         "kestrel.control.effort.FreeCores.share": lambda self, now: 1.0,
         "kestrel.control.effort.Usage.measure": lambda *_: Usage(time.monotonic(), OWNER.get().loop_s(), 0, 0),
         "kestrel.control.pulse.ChildrenTime": lambda: SimpleNamespace(since_last=float),
-        "kestrel.control.speed.Speedometer.sample": lambda self: None,
+        "kestrel.control.pulse.loop_times": lambda: (OWNER.get().ran_s(), 0.0),
+        "kestrel.control.speed._time_probe": lambda: 0.0003,
         "kestrel.gateway.service.serve": never,
         "kestrel.node.log_rereading.stretches": lambda partition: (),
         "kestrel.node.node.Network": Network,

@@ -40,6 +40,7 @@ class Host:
 class World:
     def __init__(self, seed, loop, folder):
         self.random, self.loop, self.folder = random.Random(seed), loop, folder
+        self.has_slow_machines = seed % 2 == 1
         self.failure = loop.create_future()
         self.oracle, self.seen = self, Counter()
         self.hosts, self.processes = {}, {}

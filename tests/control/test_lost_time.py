@@ -1,0 +1,69 @@
+"""What the meter makes of a modelled loop, and what a leader makes of the meter's figures."""
+
+import pytest
+
+from kestrel.control.lost_time import PROBE_S, LoopMeter
+from kestrel.log.pace import ON_TRIAL_S, REMEMBERED_S, Pace, Pacing
+
+STEP_S = 0.0005
+SLOW, WELL = Pace(0.45, 0.35, 0.03), Pace(0.8, 0.02, 0.004)
+
+
+def measure(work_s, is_stopped, seconds=2.0):
+    """Work arrives every 50 ms, and holds the loop until it is done. Returns `lasting` after each slot."""
+    meter, paces = LoopMeter(0.0, 0.0, 0.0, 0.0), []
+    ran_s = left_s = probed_at = 0.0
+    for step in range(round(seconds / STEP_S)):
+        now, left_s = step * STEP_S, left_s or work_s * (step % 100 == 0)
+        if is_stopped(now):
+            continue
+        if left_s:
+            ran_s, left_s = ran_s + STEP_S, max(0.0, left_s - STEP_S)
+        elif now >= probed_at + PROBE_S:
+            probed_at = now
+            if meter.probe(now, PROBE_S, ran_s):
+                meter.end_slot(ran_s, 0.0)
+                paces.append(meter.lasting)
+    return paces
+
+
+@pytest.mark.parametrize("slice_s", [0.005, 0.02, 0.1])
+def test_a_busy_loop_that_is_stopped_half_the_time_suffers_within_half_a_second(slice_s):
+    def is_stopped(now):
+        return now % (2 * slice_s) < slice_s
+
+    assert measure(0.022, is_stopped, 0.5)[-1].suffers
+    assert 0.3 < measure(0.022, is_stopped)[-1].lost < 0.6
+
+
+@pytest.mark.parametrize("work_s", [0.0, 0.02, 0.049, 0.41])
+def test_its_own_work_is_never_lost_time(work_s):
+    assert max(pace.lost for pace in measure(work_s, lambda _: False)) < 0.01
+
+
+@pytest.mark.parametrize("pause_s", [0.1, 0.4, 3.0])
+def test_one_hiccup_is_forgiven(pause_s):
+    assert not any(pace.suffers for pace in measure(0.02, lambda now: 1 < now < 1 + pause_s, 5))
+
+
+def heirs(own, cost=0.1, **offers):
+    pacing = Pacing()
+    pacing.measure(own, own, cost, 0.0)
+    return pacing.better(offers)
+
+
+def test_an_heir_must_be_clearly_better_with_the_log_added():
+    assert heirs(SLOW, busy=WELL, idle=Pace(0.3), slow=Pace(0.1, 0.3)) == ["idle", "busy"]
+    assert not heirs(SLOW, cost=0.45, busy=WELL)
+    assert not heirs(Pace(1.0, 0.02, 0.2), idle=Pace()), "the log is only hot"
+    assert not heirs(Pace(0.05, 0.25, 0.001), idle=Pace()), "nothing waits"
+    assert not heirs(Pace(0.4, 0.4, 0.02), crowded=Pace(0.1, 0.1)), "it would wait as much, if it worked as much"
+
+
+def test_only_a_replica_that_is_slow_just_after_taking_the_lead_is_remembered_to_be():
+    pacing = Pacing()
+    for led_s, offered in (ON_TRIAL_S + 1, WELL), (ON_TRIAL_S - 1, Pace(WELL.busy, SLOW.lost, WELL.wait_s)):
+        pacing.measure(SLOW, SLOW, 0.1, 0.0)
+        pacing.gave_up(led_s, 0.0)
+        pacing.measure(WELL, WELL, 0.0, 1.0)
+        assert pacing.offer(1.0) == offered and pacing.offer(REMEMBERED_S) == WELL

@@ -1,0 +1,136 @@
+"""Whole nodes whose loops lose time. The meter, the leaders and the coordinator run as they ship."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from kestrel.control.coordinator import RELIEF_S, REST_S
+from tests.simulator.fleet.run import simulate
+from tests.simulator.fleet.traffic import Traffic
+
+SLICE_S = 0.04
+
+
+@contextlib.asynccontextmanager
+async def loaded(world, machines=3, partitions=1):
+    await world.create(machines, partitions=partitions)
+    await asyncio.sleep(REST_S)
+    for process in world.processes.values():
+        process.busy = 0.4
+    traffic = Traffic(world)
+    sending = asyncio.create_task(traffic.run(per_s=5, old_share=0))
+    await asyncio.sleep(1)
+    yield traffic
+    sending.cancel()
+
+
+@contextlib.contextmanager
+def slowed(world, *names, slice_s=SLICE_S, **how):
+    tasks = [asyncio.create_task(world.processes[name].stutter(slice_s=slice_s, **how)) for name in names]
+    yield
+    for task in tasks:
+        task.cancel()
+
+
+def terms(world):
+    return sum(route.term for route in world.routes.values())
+
+
+def folds(world):
+    return [each.fold for process in world.processes.values() for each in process.node.partitions.values()]
+
+
+@pytest.mark.parametrize(("seed", "slice_s"), [(0, SLICE_S), (1, 0.1)])
+def test_a_slow_leader_and_a_slow_follower_leave_the_log_to_the_third_within_a_second(seed, slice_s):
+    async def story(world):
+        async with loaded(world) as traffic:
+            (leader, second, third), before, warm = world.plans[0].nodes, terms(world), folds(world)
+            with slowed(world, leader, second, slice_s=slice_s):
+                await asyncio.sleep(1)
+                assert world.routes[0].leader == third
+                await asyncio.sleep(5)
+            assert terms(world) == before + 1 and max(traffic.waits_s) < 1
+            assert all(warm) and all(now is then for now, then in zip(folds(world), warm, strict=True))
+
+    simulate(seed, story)
+
+
+def test_the_coordinator_neither_blames_nor_undoes_a_handover_and_status_tells_of_it():
+    async def story(world):
+        async with loaded(world, machines=4, partitions=4):
+            slow, plans, before = world.routes[0].leader, world.plans, terms(world)
+            with slowed(world, slow):
+                await asyncio.sleep(3)
+                heir, (problem,) = world.routes[0].leader, (status := await world.status()).problems
+                assert problem.subject == f"node {slow}" and "slow processor" in problem.what
+                assert f"partition 0 is now led by {heir}" in problem.what
+                assert [node.name for node in status.nodes if node.slow] == [slow]
+            for process in world.processes.values():
+                process.busy = 0.0
+            await asyncio.sleep(RELIEF_S - 5)
+            assert terms(world) == before + 1 and world.plans[0].nodes[0] == heir
+            assert all(world.plans[number] == plans[number] for number in (1, 2, 3))
+            roster = world.processes[status.coordinator].node.control.coordinator.roster
+            assert not roster.records[slow].failures and not (await world.status()).problems
+            await asyncio.sleep(15)
+            assert len({route.leader for route in world.routes.values()}) == 4, "the load has been evened out again"
+            assert all({*plan.nodes} == {*plans[number].nodes} for number, plan in world.plans.items())
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("slice_s", [SLICE_S, 0.1, 0.6])
+def test_nothing_moves_while_all_are_slow_alike(slice_s):
+    async def story(world):
+        async with loaded(world, partitions=3):
+            before = terms(world)
+            with slowed(world, *world.processes, slice_s=slice_s, share=0.5):
+                await asyncio.sleep(15)
+                assert terms(world) == before or slice_s > 0.5
+                assert not any(route.relieved for route in world.routes.values())
+
+    simulate(0, story)
+
+
+def test_neither_a_hot_log_nor_one_hiccup_moves_a_leader():
+    async def story(world):
+        async with loaded(world):
+            leader, before = world.processes[world.routes[0].leader], terms(world)
+            leader.busy = 1.0
+            for _ in range(5):
+                await asyncio.sleep(2)
+                with slowed(world, leader.name, slice_s=0.15):
+                    await asyncio.sleep(0.1)
+            assert terms(world) == before
+
+    simulate(0, story)
+
+
+def test_a_log_stops_moving_if_each_machine_is_slow_only_while_it_leads():
+    async def story(world):
+        async with loaded(world):
+            before = terms(world)
+            with contextlib.ExitStack() as quotas:
+                for name, process in world.processes.items():
+                    partition = process.node.partitions[0]
+                    quotas.enter_context(slowed(world, name, only_while=lambda each=partition: each.leading))
+                await asyncio.sleep(5)
+                assert before < (settled := terms(world)) <= before + 4
+                await asyncio.sleep(RELIEF_S + 10)
+                assert terms(world) == settled
+
+    simulate(0, story)
+
+
+def test_a_stand_in_that_is_stopped_hands_over_at_once():
+    async def story(world):
+        async with loaded(world) as traffic:
+            with slowed(world, slow := world.routes[0].leader):
+                await asyncio.sleep(2)
+                heir = world.routes[0].leader
+                assert heir != slow
+                await world.processes[heir].stop()
+                assert world.routes[0].leader != heir and max(traffic.waits_s) < 1
+
+    simulate(0, story)
