@@ -1,0 +1,70 @@
+# Lost time: moving work off a half-slow machine
+
+## The problem
+
+Two of twelve nodes lose half their time, and two others every 15 s (`python -m benchmarks.noisy`). Under 0.6.0 the whole cluster fell 17 s behind, with two thirds of the cores idle, and no leader moved.
+The target is the whole load, within twice the quiet freshness and under 1 s. **It is missed.** At 1.2 million events/s the load is saved and p99 is 0.91 s, which is 2.8 times the quiet figure.
+At 1.4 million the machine that I measured on still falls behind.
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| Stolen time, waits for a core, and a late tick, each with its own rule | Deleted. None saw stops in slices of 20 ms, or a quota. |
+| libuv's idle time | Not built. uvloop doesn't expose it, and a stop inside `epoll_wait` counts as idle. |
+| A thread that measures its own oversleeping | Not built. In Python it takes the interpreter's lock, and it doesn't measure the loop. |
+| **A chain of 4 ms timers: lateness less the process's CPU time** | Kept. It is a lower bound, so own work never counts. The kernel's wait for a core is a second lower bound, and the larger one is taken. |
+
+Sound loops that were 60 to 95% busy showed 0 to 6% lost. Nodes stopped for half their time showed 26 to 46%. Nodes beside competing processes showed only 7 to 14% in the middle of their spells,
+mostly after work had left them, and their leaders moved after 2 to 9 s, or not at all. The timers' own cost was not measured.
+
+## The decisions
+
+- **The leader** hands over if it loses a fifth, messages wait 5 ms, and a follower loses three times less and has less strain with the log added. It takes events until it is fenced, so the probe of the store is outside the pause.
+- **A CPU quota shows only under load,** so an idle heir always looks well. A replica that is slow within 10 s of taking the lead therefore keeps stating that loss for 10 minutes. In the simulator the log then rests after at most four moves.
+- **The coordinator** learns the cause from `Route.relieved`, and adopts the new leader without blame. For a minute it weighs the load as it was, so that no replica moves to fill the gap.
+  Leaving the plan as it was would have been simpler, but then a stand-in that is being stopped or drained is never told to hand over.
+- **Both followers fold.** The leader lists them in order, so that they don't campaign together. Since every new replica now builds a fold, moving one of a log with over 50,000 events/s pays the toll.
+- **A slow gateway** dismisses 8% of its senders each quarter of a second.
+
+## Runs
+
+One run each, so differences under about two times prove little. Two 32-core EPYC virtual machines, with 0.6.0's generator. Every count was right. "Withheld" is what the real host took, in CPU-seconds.
+
+| Load | Code | Saved, million/s | Freshness p99, s | Worst 10 s | Cores | Memory, GiB | Withheld |
+|---|---|---|---|---|---|---|---|
+| 1.2 million, seed 4, stops | 0.6.0 | 0.85 | 17.6 | 17.8 | 10.2 | 11.1 | 51 |
+| | Leaders move, senders stay | 1.15 | 2.9 | 3.2 | 10.6 | 14.3 | 30 |
+| | **Senders leave too** | **All** | **0.91** | 1.03 | 12.1 | 12.8 | 4 |
+| 1.2 million, quiet | New | All | 0.33 | 0.39 | 13.2 | 15.8 | 4 |
+| 1.4 million, seed 2, stops | New | 1.14 | 12.4 | 12.7 | 12.1 | 17.3 | 6 |
+| 1.4 million, seed 3, competing processes | New | All | 1.6 | 1.7 | 13.3 | 14.6 | 36 |
+| *The first machine, and a stricter bar for heirs* | | | | | | | |
+| 1.4 million, seed 2, stops | 0.6.0 | 0.89 | 158 | 159 | 10.7 | 13.4 | 199 |
+| | Leaders move, senders stay | 1.31 | 4.2 | 4.6 | 11.4 | 15.6 | 1 |
+| | Senders leave too | 1.15 | 25 | 26 | 11.7 | 15.4 | 371 |
+| 1.4 million, seed 2, quota | Senders leave too | All | 0.67 | 0.77 | 13.1 | 15.7 | 4 |
+| 1.4 million, quiet | 0.6.0 | All | 1.2 | 1.3 | 12.3 | 12.1 | 401 |
+| | New | 1.34 | 2.9 | 3.0 | 13.4 | 18.8 | 4 |
+
+- **Moving senders helped at 1.2 million, and may harm at 1.4.** There both runs with it were worse than the one without, though one had a bad host and the other ran on another machine.
+- **The last row is unexplained.** It held 0.26 to 0.42 s for 54 s, and then jumped to 2 to 3 s with some refusals. No leader moved, and it had one new plan and two new folds. I suspect a fold built on a full loop, and added the toll. That load was not run again.
+- **The third fold's cost was not isolated.** In the quiet pair it is at most about a core. Memory was 15 to 55% higher than 0.6.0's, but it also follows the replay's speed, which differed by two times.
+- The signal, the warm heirs and the coordinator's restraint were not timed apart.
+
+Under stops, new leaders served 0.6 to 1.0 s after a later spell began, and 1.0 to 1.5 s after the first. From the fence to serving took 20 to 330 ms, mostly 50 to 150.
+The longest phase was usually the new term's first commit, and not the swap, so a handover without the store would gain little. No leader moved in the quiet runs.
+
+## What failed, and wrong guesses
+
+- I expected loops at 55%. They are 70 to 90% busy without noise, so ten sound nodes have no room for the work of twelve. With lost time weighed twice, such heirs hardly counted as better, and a handover took up to 2.9 s. It now weighs three times.
+- With slices of 100 ms, forgiving the worst slot made the verdict flicker, and a handover took 1.4 s in the simulator. A loop that already suffers is no longer forgiven.
+- With stalls of 0.6 s on all machines, an heir looked well between two of them. Stalls are now remembered for 10 s.
+- Equal weights for both followers made a new cluster's placement uneven, so the first plans keep the old weights.
+
+## The next bottleneck
+
+1. **Recovered nodes stay half idle.** They were 45 to 60% busy while stand-ins were at 85 to 94%. They have neither leaders nor senders, and a dismissed sender lands anywhere. Handing a log back after a few seconds would return about 12% of a loop.
+2. **A slow node stays full without leading,** at 30 to 45% busy and waits of 10 to 60 ms. It still folds three logs, which I estimate at 15% of a core. A follower that put off folding while it is slow could keep its senders.
+   It needs a bound on its lag, a paced catch-up, and to say that it isn't warm. A cheap follower that applies the leader's verdicts would need those in `Append`, and to judge the uncommitted tail itself.
+3. **Commits wait for followers' loops:** 20 ms on average when quiet, 30 under noise, and about 50 at 1.4 million. A sender has 250 ms for a request, so a backlog then never shrinks.
