@@ -15,8 +15,8 @@ At 1.4 million the machine that I measured on still falls behind.
 | A thread that measures its own oversleeping | Not built. In Python it takes the interpreter's lock, and it doesn't measure the loop. |
 | **A chain of 4 ms timers: lateness less the process's CPU time** | Kept. It is a lower bound, so own work never counts. The kernel's wait for a core is a second lower bound, and the larger one is taken. |
 
-Sound loops that were 60 to 95% busy showed 0 to 6% lost. Nodes stopped for half their time showed 26 to 46%. Nodes beside competing processes showed only 7 to 14% in the middle of their spells,
-mostly after work had left them, and their leaders moved after 2 to 9 s, or not at all. The timers' own cost was not measured.
+On a quiet host, sound loops that were 60 to 95% busy showed 0 to 6% lost. Nodes stopped for half their time showed 26 to 46%. Nodes beside competing processes showed only 7 to 14% in the middle of their spells,
+mostly after work had left them, and their leaders moved after 2 to 10 s. The timers' own cost was not measured.
 
 ## The decisions
 
@@ -52,7 +52,7 @@ One run each, so differences under about two times prove little. Two 32-core EPY
 - **The third fold's cost was not isolated.** In the quiet pair it is at most about a core. Memory was 15 to 55% higher than 0.6.0's, but it also follows the replay's speed, which differed by two times.
 - The signal, the warm heirs and the coordinator's restraint were not timed apart.
 
-Under stops, new leaders served 0.6 to 1.0 s after a later spell began, and 1.0 to 1.5 s after the first. From the fence to serving took 20 to 330 ms, mostly 50 to 150.
+Under stops on the second machine, new leaders served 0.6 to 1.0 s after a later spell began, and 1.0 to 1.5 s after the first. From the fence to serving took 20 to 330 ms, mostly 50 to 150.
 The longest phase was usually the new term's first commit, and not the swap, so a handover without the store would gain little. No leader moved in the quiet runs.
 
 ## What failed, and wrong guesses
