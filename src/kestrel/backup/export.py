@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kestrel import times
 from kestrel.backup.host import Host
 from kestrel.backup.wire import BINARY, Outline, Shared, mark_of, parse_file, parse_number
-from kestrel.cluster import changes, lineage, revocations
+from kestrel.cluster import agencies, changes, lineage, revocations
 from kestrel.cluster.mirror import by_key
 from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
 from kestrel.epochs import orders
@@ -83,6 +83,7 @@ async def _get_outline(node: Host, request: Request) -> Response:
     shared = Shared(
         await stored_orders(node), revoked, cluster.definition, await lineage.read(view.meta), cluster.retired
     )
+    shared = replace(shared, agencies=await agencies.read_all(view.meta))
     await changes.read(view)
     await view.meta.check()
     return json_response(

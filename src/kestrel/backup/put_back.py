@@ -19,6 +19,7 @@ from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
 
 CHUNK_BYTES = 2 * MIB
+AGENCIES_AT_ONCE = 4
 REVOCATIONS_AT_ONCE = 50_000
 ORDER_BYTES_AT_ONCE = MIB
 SLOWEST_BYTES_PER_S = 2 * MIB
@@ -60,7 +61,14 @@ class Restoration:
 
         shared = self.manifest.shared
         lineage = list(shared.lineage.items())
-        for start in range(0, max(1, len(shared.revoked), len(lineage)), REVOCATIONS_AT_ONCE):
+        starts = range(0, max(1, len(shared.revoked), len(lineage)), REVOCATIONS_AT_ONCE)
+        parts = [(start, dict[str, tuple[str, ...]]()) for start in starts]
+        agencies = list(shared.agencies.items()) if keep_tokens else []
+        parts += [
+            (starts.stop, dict(agencies[at : at + AGENCIES_AT_ONCE]))
+            for at in range(0, len(agencies), AGENCIES_AT_ONCE)
+        ]
+        for start, clients in parts:
             revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
             begin = Begin(
                 self.id,
@@ -74,6 +82,7 @@ class Restoration:
                 dict(lineage[start : start + REVOCATIONS_AT_ONCE]),
                 overtaken,
                 shared.retired,
+                clients,
             )
             answer = await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S)
             begun = msgspec.convert(answer, Begun)

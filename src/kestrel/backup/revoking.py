@@ -17,7 +17,7 @@ from kestrel.backup.host import Host
 from kestrel.backup.journal import RETIRED
 from kestrel.backup.recovering import read_documents
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
-from kestrel.cluster import identity, lineage, revocations, rotation
+from kestrel.cluster import agencies, identity, lineage, revocations, rotation
 from kestrel.cluster.issued import Issued, issued
 from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.view import ClusterView
@@ -39,6 +39,7 @@ class Later:
 
     revoked: list[str] = field(default_factory=list)
     lineage: dict[str, str] = field(default_factory=dict)
+    clients: dict[str, agencies.Clients] = field(default_factory=dict)
     retired: tuple[str, ...] = ()
     """The fingerprints of the secrets that the backed-up cluster has retired."""
     namespace: str = ""
@@ -85,6 +86,7 @@ async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token)
 
 async def carry_out(view: ClusterView, begin: Begin, later: Later, revoked: set[str], caller: Token) -> None:
     await lineage.inherit(view.meta, begin.lineage | later.lineage)
+    await agencies.inherit(view, begin.agencies | later.clients if begin.keep_tokens else {})
     await rotation.inherit(view, {*begin.retired, *(later.retired if begin.keep_tokens else ())})
     # These go first, so that no gateway refuses a spared token even for a moment.
     await view.revoke(*{SPARED + each for each in spared_in(revoked)} - view.revoked)
@@ -126,6 +128,7 @@ async def read_later(node: Host, begin: Begin) -> Later:
                 ids = {each for item in await store.list(REVOKED) for each in revocations.ids_in(item)}
                 later.revoked += (each for each in ids if not is_mark_of_restore(each))
                 later.lineage |= await lineage.read(store)
+                later.clients |= await agencies.read_all(store)
                 for item in await store.list(RESTORED_TO):
                     clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
                 is_whole = not await store.get(OUTDATED)

@@ -36,6 +36,8 @@ class Shared(Struct, frozen=True):
     """By id, the issuer of each token that doesn't name it."""
     retired: tuple[str, ...] = ()
     """The fingerprints of former secrets."""
+    agencies: Annotated[dict[str, tuple[str, ...]], levels.Since(7)] = {}
+    """By the id of each agency's token, its advertisers."""
 
 
 class Outline(Struct, frozen=True):
@@ -67,6 +69,7 @@ class Begin(Struct, frozen=True):
     overtaken: tuple[BackupId, ...] = ()
     """The backups that the same command began with, and whose files an update has deleted."""
     retired: Annotated[tuple[Fingerprint, ...], Meta(max_length=10_000)] = ()
+    agencies: Annotated[dict[TokenId, tuple[str, ...]], levels.Since(7)] = {}
 
 
 class Begun(Struct, frozen=True):

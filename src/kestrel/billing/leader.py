@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
@@ -120,6 +120,8 @@ class Show(Struct, frozen=True):
     owner: str | None
     """Look only in this advertiser's books."""
     shows_author: bool
+    among: Annotated[tuple[str, ...] | None, levels.Since(7)] = None
+    """It must belong to one of these advertisers."""
 
 
 @topic(0x7E0BB7CD)
@@ -273,6 +275,8 @@ class Clerk:
         partition = await source.confirmed(self._node, request.partition)
         await partition.witness.cover()
         advertiser = request.owner or await self._owner_of(partition, request.invoice)
+        if request.among is not None and advertiser not in request.among:
+            raise no_such_invoice(request.invoice)
         return await self._answer(
             partition, advertiser, documents.stored_invoice, request.invoice, request.shows_author
         )

@@ -2,11 +2,13 @@
 
 An ingest token sends events and reads receipts. An advertiser token reads one advertiser's counts and invoices.
 An analyst reads all counts and raw events, and changes rules. Finance reads all counts, sets rates and issues invoices.
-A pacing token reads only today's spend.
+A pacing token reads only today's spend. A reader reads all counts and spend, changes nothing, and sees no raw event.
+An agency's token may do for each of its advertisers what that one's own token may.
 
 examples:
   kestrel token ingest --dir data
   kestrel token advertiser acme --dir data
+  kestrel token agency acme globex initech --dir data
   kestrel token analyst --name night-shift --expires-in 30d --dir data
   kestrel token list --dir data
   kestrel token revoke TOKEN --dir data
@@ -25,6 +27,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     kinds = parser.add_subparsers(dest="kind", required=True, metavar="KIND")
     kinds.add_parser("ingest", help="for ad servers")
     kinds.add_parser("advertiser", help="for one advertiser").add_argument("advertiser")
+    kinds.add_parser("agency", help="for several advertisers").add_argument("advertisers", nargs="+")
+    kinds.add_parser("reader", help="for dashboards of the whole network")
     kinds.add_parser("analyst", help="for those who fight fraud")
     kinds.add_parser("finance", help="for those who bill")
     kinds.add_parser("pacing", help="for ad servers that stop campaigns at their budgets")
@@ -51,7 +55,7 @@ def run(args: argparse.Namespace) -> int:
             answer = client.call("DELETE", f"/v1/tokens/{segment(token_id)}", query=query)
             text = f"Revoked {token_id}."
         else:
-            owner = {"advertiser": args.advertiser} if args.kind == "advertiser" else {}
+            owner = {name: getattr(args, name) for name in ("advertiser", "advertisers") if name in args}
             answer = client.call(
                 "POST", "/v1/tokens", {"kind": args.kind, "name": args.name, "expires_in": args.expires_in, **owner}
             )
@@ -79,6 +83,8 @@ def _list(answer: Any, as_json: bool) -> int:
 def _print(tokens: list[dict[str, Any]]) -> None:
     columns = "id", "kind", "advertiser", "name", "issued", "issued_by", "expires", "secret", "state"
     for token in tokens:
+        if names := token.get("advertisers"):
+            token["advertiser"] = ", ".join(names[:3]) + (f" and {len(names) - 3:,} more" if len(names) > 3 else "")
         if token["cut_short"]:
             token["expires"] += " (with its issuer)"
     print_table(columns, ([token[name] or "" for name in columns] for token in tokens))

@@ -25,6 +25,8 @@ OUTDATED = SHARED + "outdated"
 RECOVERIES = SHARED + "recoveries"
 LINEAGE = SHARED + "lineage/"
 """See `lineage.py`."""
+AGENCIES = SHARED + "agencies/"
+"""See `agencies.py`."""
 
 WITNESSES = "witness/"
 """Each partition's `Witness`. It changes often, so nobody watches it."""

@@ -10,8 +10,8 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import limits, times
-from kestrel.cluster import lineage, restore
+from kestrel import levels, limits, times
+from kestrel.cluster import agencies, lineage, restore
 from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
@@ -25,11 +25,21 @@ class TokenRequest(Struct, forbid_unknown_fields=True):
     advertiser: str | None = None
     name: Annotated[str, Meta(max_length=200)] = ""
     expires_in: str | None = None
+    advertisers: list[str] | None = None
 
 
-def _claims(token: Token) -> dict[str, Any]:
+def _claims(token: Token, view: ClusterView) -> dict[str, Any]:
     expires = token.expires and times.format_time(token.expires)
-    return {"id": token.id, "kind": token.kind, "advertiser": token.advertiser, "expires": expires}
+    claims = {"id": token.id, "kind": token.kind, "advertiser": token.advertiser, "expires": expires}
+    return claims | {"advertisers": agencies.known(view, token.id)} if token.kind == Kind.AGENCY else claims
+
+
+def _asked_clients(order: TokenRequest, level: int) -> agencies.Clients:
+    if order.kind in (Kind.READER, Kind.AGENCY):
+        levels.require(level, f"a token of the kind {order.kind}", 7)
+    if (order.kind == Kind.AGENCY) != (order.advertisers is not None):
+        raise Invalid("an agency's token needs a list of advertisers, and the other kinds take none")
+    return () if order.advertisers is None else agencies.checked(order.advertisers)
 
 
 def _asked_expiry(order: TokenRequest, now_ms: int) -> int | None:
@@ -77,7 +87,7 @@ async def _with_list(
     def describe(each: Issued) -> dict[str, Any]:
         issue = {"name": each.name, "issued": times.format_time(each.at), "issued_by": each.by}
         state = {"secret": each.token.secret, "state": _state(each.token, view, now_ms), "cut_short": each.cut_short}
-        return _claims(each.token) | issue | state
+        return _claims(each.token, view) | issue | state
 
     tokens = sorted(tokens, key=attrgetter("at"))
     yield msgspec.json.encode(answer | {key: []}).removesuffix(b"]}")
@@ -105,20 +115,23 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if asked and earliest < latest:
             raise Unavailable(times.UNCONFIRMED_CLOCK)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
+        clients = _asked_clients(order, view.level)
         await restore.admit_offspring(view, issuer)
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)
         token = tokens.read(text)
         record = Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked, issuer_made=issuer.made)
+        if clients:
+            await agencies.store(view, token.id, clients)
         await register.add(record, issuer)
-        answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
+        answer = {"token": text, **_claims(token, view)} | ({"cut_short": True} if expires != asked else {})
         return json_response(answer, 201)
 
     async def list_all(request: Request) -> Download:
         return Download(_with_list({}, "tokens", [each async for each in issued(view)], view, api.now_ms()), JSON)
 
     async def describe(request: Request) -> Response:
-        return json_response(request.token and _claims(request.token))
+        return json_response(request.token and _claims(request.token, view))
 
     async def withdraw(request: Request) -> Download:
         token_id = request.params["id"]
@@ -134,7 +147,11 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
             found = await _revoke_with_offspring(token_id, request.token, view)
         return Download(_with_list({"id": token_id, "revoked": True}, "issued", found, view, api.now_ms()), JSON)
 
-    api.route("POST", "/v1/tokens", issue, body_bytes=16 * limits.KIB)
+    async def read_clients(token_id: str) -> agencies.Clients:
+        return agencies.required(await agencies.find(view, token_id))
+
+    api.read_clients = read_clients
+    api.route("POST", "/v1/tokens", issue, body_bytes=limits.MIB)
     api.route("GET", "/v1/tokens", list_all)
     api.route("DELETE", "/v1/tokens/{id}", withdraw)
     api.route("GET", "/v1/token", describe, Access.ANY_TOKEN)

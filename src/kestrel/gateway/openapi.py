@@ -45,7 +45,7 @@ _EXEMPTION = record(partition=COUNT, rule=TEXT, first=COUNT, last=nullable(COUNT
 _WHO = {
     Access.ADMIN: "Needs an admin token.",
     Access.INGEST: "Needs an ingest or admin token.",
-    Access.ADVERTISER: "Needs the advertiser's own token, or an admin token.",
+    Access.ADVERTISER: "Needs the token of the advertiser or its agency, or an admin token.",
     Access.ANY_TOKEN: "Needs any token.",
     Access.PUBLIC: "Needs no token.",
 }

@@ -13,6 +13,7 @@ from itertools import starmap
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from kestrel import resources
+from kestrel.cluster import agencies
 from kestrel.cluster.acknowledged import Acknowledged
 from kestrel.cluster.changes import added_types
 from kestrel.cluster.config import Role
@@ -79,6 +80,7 @@ class Front:
         view.on_change(self.server.enforce_revocations)
         node.keyring.on_change(self.server.review_tokens)
         issuing.install(api, api.tokens, view)
+        node.network.handle(agencies.AskClients, lambda asked: agencies.find(view, asked.token))
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)

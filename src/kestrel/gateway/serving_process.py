@@ -8,6 +8,7 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from kestrel import limits
+from kestrel.cluster import agencies
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.membership import AskObjection
 from kestrel.errors import Overloaded, Unavailable, Unreachable
@@ -87,7 +88,7 @@ class ServingProcess:
             setup.query_names,
         )
         api.grants, api.clock_bounds = GRANTS, lambda: self.view.clock_bounds
-        api.probation = lambda: self.view.probation
+        api.probation, api.read_clients = lambda: self.view.probation, self._read_clients
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
         stated_clocks = StatedClocks(self.leaders)
@@ -120,6 +121,10 @@ class ServingProcess:
             return await self.network.call(self.origin.node, AskObjection(peer), str, HANDSHAKE_S)
         except (Unavailable, Overloaded) as error:
             return f"node {peer.node} can't be checked: {error}"
+
+    async def _read_clients(self, token_id: str) -> agencies.Clients:
+        asked = agencies.AskClients(token_id)
+        return agencies.required(await self.network.call(self.origin.node, asked, agencies.Clients, TRUSTED_S))
 
     def follow(self, briefing: Briefing) -> Report:
         self.view.follow(briefing)

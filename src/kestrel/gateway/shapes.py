@@ -77,9 +77,10 @@ _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
 _ISSUING = _DRY_RUN | {"accept_missing": said(FLAG, "Bill although events that `of_sum` prices have no value.")}
 _HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
 _CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT), "expires": nullable(TEXT)}
+_CLIENTS = {"advertisers": said(array(NAME), "Those of an agency's token, 1,000 at most.")}
 _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than was asked for.")
 _LISTED_TOKEN = record(
-    _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
+    _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), _CLIENTS, cut_short=_CUT_SHORT
 )
 _CAUSES = {"causes": array(choice(*get_args(Cause)))}
 _BILLED = {"billed": said(_MONEY, "After budgets.")}
@@ -380,10 +381,11 @@ SCHEMAS: dict[str, Schema] = {
         ),
     ),
     "NewToken": record(
-        optional={"advertiser": nullable(NAME), "name": TEXT, "expires_in": nullable(TEXT)}, kind=choice(*Kind)
+        optional={"advertiser": nullable(NAME), "name": TEXT, "expires_in": nullable(TEXT), **_CLIENTS},
+        kind=choice(*Kind),
     ),
-    "Claims": record(_CLAIMS),
-    "Token": record(_CLAIMS, optional={"cut_short": _CUT_SHORT}, token=TEXT),
+    "Claims": record(_CLAIMS, _CLIENTS),
+    "Token": record(_CLAIMS, optional={"cut_short": _CUT_SHORT, **_CLIENTS}, token=TEXT),
     "Tokens": record(tokens=array(_LISTED_TOKEN)),
     "Revocation": record(
         id=TEXT, revoked=FLAG, issued=said(array(_LISTED_TOKEN), "Those that ended with it, or that were kept.")

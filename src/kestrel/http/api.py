@@ -11,9 +11,22 @@ from urllib.parse import parse_qsl, unquote
 
 from kestrel import limits, times
 from kestrel.errors import Invalid, KestrelError, NotFound, Unavailable
-from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response, TooLarge
+from kestrel.http.messages import (
+    BETWEEN_VALUES,
+    REPEATABLE,
+    BadRequest,
+    Caller,
+    Forbidden,
+    MethodNotAllowed,
+    Reply,
+    Request,
+    Response,
+    TooLarge,
+)
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Kind, Probation, Token, Tokens, Unauthorized
+
+_REMEMBERED_AGENCIES = 256
 
 
 class Access(Enum):
@@ -22,7 +35,7 @@ class Access(Enum):
     ADMIN = "admin"
     INGEST = "ingest"
     ADVERTISER = "advertiser"
-    """An advertiser, unless `advertiser` in the path or query is another's. Handlers read `request.advertiser`."""
+    """An advertiser or its agency, unless the path or query names another. Handlers read `request.advertiser`."""
     ANY_TOKEN = "any"
     PUBLIC = "public"
 
@@ -203,7 +216,13 @@ class Api:
         self.probation: Callable[[], Probation | None] = lambda: None
         self.clock_bounds: Callable[[], times.ClockBounds] = lambda: times.ANY_TIME
         self.grants: Mapping[Kind, tuple[str, ...]] = {}
-        """For kinds of token that serve a job: how the operations that they may call begin, as in `GET /v1/counts`."""
+        """For kinds of token that serve a job: how the operations that they may call begin, as in `GET /v1/counts`.
+
+        One that ends in a space allows only that operation.
+        """
+        self.read_clients: Callable[[str], Awaitable[Collection[str]]] | None = None
+        """Gives the advertisers of the agency's token that has this id."""
+        self._clients: dict[str, frozenset[str]] = {}
         self.next_expiry = math.inf
         """The earliest of the tokens accepted since this was last reset."""
         self.guards: list[Callable[[Endpoint], None]] = []
@@ -267,7 +286,23 @@ class Api:
             for guard in self.guards:
                 guard(endpoint)
         self._check_names(endpoint, query)
-        return endpoint, Request(method, path, params, query, headers, b"", token)
+        request = Request(method, path, params, query, headers, b"", token)
+        if token is not None and token.kind == Kind.AGENCY:
+            request.clients = self._clients.get(token.id, request.clients)
+        return endpoint, request
+
+    async def check_clients(self, request: Request) -> None:
+        """Completes the check of an agency's token, before its handler runs. Such a token's list never changes."""
+        if request.token is None or request.token.kind != Kind.AGENCY:
+            return
+        if not request.clients and self.read_clients is not None:
+            request.clients = frozenset(await self.read_clients(request.token.id))
+            if len(self._clients) >= _REMEMBERED_AGENCIES:
+                del self._clients[next(iter(self._clients))]
+            self._clients[request.token.id] = request.clients
+        for source in request.params, request.query:
+            if "advertiser" in source:
+                request.check_client(source["advertiser"])
 
     def note_failure(self, method: str, target: str, caller: Caller, error: KestrelError) -> None:
         endpoint = self._fixed.get((method, target.partition("?")[0]))
@@ -353,14 +388,16 @@ class Api:
     def _allows(self, kind: Kind, endpoint: Endpoint) -> bool:
         if kind == Kind.ADMIN or endpoint.access.value in (kind, Access.ANY_TOKEN.value):
             return True
-        return f"{endpoint.method} {endpoint.path}".startswith(self.grants.get(kind, ()))
+        if kind == Kind.AGENCY:
+            return self._allows(Kind.ADVERTISER, endpoint)
+        return f"{endpoint.method} {endpoint.path} ".startswith(self.grants.get(kind, ()))
 
 
 def _parse_query(text: str) -> dict[str, str]:
     """A repeated name is an error, so that the access check and the handler can't read different values."""
     query: dict[str, str] = {}
     for name, value in parse_qsl(text, keep_blank_values=True, errors="strict"):
-        if name in query:
+        if name in query and name not in REPEATABLE:
             raise Invalid(f"the query parameter {name[:64]} is given twice")
-        query[name] = value
+        query[name] = query[name] + BETWEEN_VALUES + value if name in query else value
     return query

@@ -12,7 +12,8 @@ import msgspec
 from kestrel import metrics, times
 from kestrel.errors import Invalid, KestrelError, Outdated
 from kestrel.http.preconditions import Precondition
-from kestrel.http.tokens import Token, check_name
+from kestrel.http.tokens import Kind, Token, check_name
+from kestrel.settings import MINUTE_MS
 
 T = TypeVar("T")
 
@@ -20,6 +21,10 @@ JSON = "application/json"
 NDJSON = "application/x-ndjson"
 EVENT_STREAM = "text/event-stream"
 PROBLEM = "application/problem+json"
+
+REPEATABLE = ("where",)
+BETWEEN_VALUES = "\udcff"
+"""Joins the values of a repeated query parameter. No text that was UTF-8 holds it."""
 
 
 class Coding(StrEnum):
@@ -99,6 +104,8 @@ class Request:
     """For a read: from its last byte's arrival until its handler began."""
     precondition: Precondition | None = None
     """The server gives one to each write."""
+    clients: frozenset[str] = frozenset()
+    """The advertisers of an agency's token. They are known by the time that a handler runs."""
 
     def require_version(self, version: int, subject: str, is_done: bool = False) -> None:
         """Call it between reading `version` and a compare-and-swap on that."""
@@ -112,12 +119,21 @@ class Request:
         name = self.params.get("advertiser", self.query.get("advertiser", own))
         if name is None:
             raise Invalid("the query parameter advertiser is required")
+        self.check_client(name)
         return check_name(name, "advertiser")
+
+    def check_client(self, advertiser: str) -> None:
+        if self.token and self.token.kind == Kind.AGENCY and advertiser not in self.clients:
+            raise Forbidden(f"this agency's token doesn't name the advertiser {advertiser[:128]!r}; see GET /v1/token")
 
     def required(self, name: str) -> str:
         if name not in self.query:
             raise Invalid(f"the query parameter {name} is required")
         return self.query[name]
+
+    def repeated(self, name: str) -> list[str]:
+        """The values of one of the `REPEATABLE` parameters."""
+        return self.query[name].split(BETWEEN_VALUES) if name in self.query else []
 
     def choice(self, name: str, *values: str) -> str:
         """The first value is the default."""
@@ -130,6 +146,13 @@ class Request:
 
     def minute(self, name: str) -> int:
         return times.parse_minute(self.required(name), name)
+
+    def bounds(self) -> tuple[int, int]:
+        """`from` and `to`. With `align=true` they may be any times, and are moved outwards to whole minutes."""
+        if not self.flag("align"):
+            return self.minute("from"), self.minute("to")
+        start, end = (times.parse_time(self.required(name), name) for name in ("from", "to"))
+        return start // MINUTE_MS, -(-end // MINUTE_MS)
 
     def json(self, shape: type[T]) -> T:
         return decode_json(self.body, shape)

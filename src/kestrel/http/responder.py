@@ -311,6 +311,7 @@ class Responder:
                 raise Overloaded(
                     f"this gateway is working on {limits.RUNNING_REQUESTS} requests; try again, or another"
                 )
+            await self._server.api.check_clients(request)
             if not endpoint.only_reads:
                 request.precondition = self._precondition(turn, request, len(body))
                 await request.precondition.await_close()

@@ -48,6 +48,9 @@ class Kind(StrEnum):
     ANALYST = "analyst"
     FINANCE = "finance"
     PACING = "pacing"
+    READER = "reader"
+    AGENCY = "agency"
+    """The cluster stores its advertisers, under its id."""
 
 
 class Token(NamedTuple):
