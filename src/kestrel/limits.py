@@ -53,6 +53,9 @@ INGEST_DEADLINE_S = 2.5
 WINDOWS_IN_ANSWER = 10_080
 ROWS_IN_ANSWER = 5_000_000
 PROVISIONAL_ROWS = 8_000_000
+# Of the whole network: the listed advertisers times the windows, and what one partition may add to an answer
+NETWORK_ROWS = 1_100_000
+NETWORK_PART_BYTES = 48 * MIB
 RANKED_KEYS = 50_000_000
 ANSWER_BYTES = 256 * MIB
 EVIDENCE_RECORDS = 100_000

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from kestrel.archive import _kernels
 from kestrel.archive.compression import zstd
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
+from kestrel.archive.overall import Overall
 from kestrel.archive.recent import Recent
 from kestrel.archive.series import SEPARATOR, Integers, Series, in_space, run_starts
 from kestrel.counting.spaces import CAMPAIGNS, MARK, Space, split_space
@@ -39,6 +40,10 @@ ROLL_UP_GAIN = 6
 """A roll-up is stored only if it has this many times fewer rows than the next finer section."""
 WHOLE = 2**30
 """The step of the totals that have one row for each advertiser."""
+OVERALL = 0
+"""In place of a step, it names the totals over all advertisers. Readers that don't know it never ask for it."""
+OVERALL_ROWS = 20_000
+"""A block of fewer rows is added up in a few milliseconds, and so doesn't store those."""
 
 Kind = Literal["counts", "marks"]
 """Counts are the four counts of a campaign. Marks are the (version, through) of an advertiser's last amendment."""
@@ -47,6 +52,7 @@ COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 _BATCH_PAGES, _BATCH_ROWS = 32, 2**20
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
 _CODES: dict[int, Literal["B", "H", "I"]] = {1: "B", 2: "H", 4: "I"}
+_SIZE_BYTES = 8
 _EXTENT = struct.Struct("<qqq")
 
 
@@ -93,6 +99,7 @@ def write_block(
     """
     name, path = store.new(partition, VIEWS_SUFFIX if only_views else ".block")
     header: _Header = {}
+    overall = Overall()
     rows, start, end, format = 0, END_OF_TIME, 0, FORMAT
     with FrameWriter(path) as file:
         totals = {step: _Totals(file, step) for step in ((1, WHOLE) if totals_by_minute else (WHOLE,))}
@@ -103,12 +110,16 @@ def write_block(
                 format = SPACES_FORMAT if piece.keys[-1] > MARK else format
                 start, end = min(start, int(piece.minute.min())), max(end, int(piece.minute.max()) + 1)
                 _write_piece(file, sections, piece, COMBINE[kind])
+                overall.add_counts(piece) if kind == "counts" else overall.add_marks(piece)
                 for each in totals.values() if kind == "counts" else ():  # Release 0.5.0 finds the views by these.
                     each.add(piece)
             if sections:
                 header[kind] = _write_sections(file, sections)
         if "counts" in header:
             header["totals"] = _write_sections(file, {step: each.finish() for step, each in totals.items()})
+            if rows >= OVERALL_ROWS and not only_views:
+                data, size = overall.pack()
+                header["totals"][OVERALL] = file.write(size.to_bytes(_SIZE_BYTES, "little") + data)
         file.finish(msgspec.msgpack.encode(header), MAGIC, format)
     if not end:
         path.unlink()
@@ -293,20 +304,38 @@ def read_space(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, byt
 
 
 def read_totals(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, bytes]) -> Iterator[Series]:
-    """Each advertiser's counts between two edges, as `Series.by_advertiser` gives them. The keys must not cut one.
+    """Each advertiser's counts in each window, whose number takes the place of the minute. The keys must not cut one.
 
-    An advertiser's counts may be spread over neighbouring pieces.
+    Its keys are those of `Series.by_advertiser`. An advertiser's counts may be spread over neighbouring pieces.
+    The edges must overlap the block.
     """
     begin, end, _ = _cut(path, ref, "counts", edges)
+    has_windows = len(edges) > 2
     if (step := WHOLE if begin == end else 1) not in _header(path).get("totals", ()):
-        yield from (rows.by_advertiser(minutes=False) for rows in read_batches(path, ref, edges, keys))
+        yield from (rows.by_advertiser(has_windows) for rows in read_batches(path, ref, edges, keys))
         return
     pages = _pages(path, ref, "totals", step, *keys)
     while batch := list(islice(pages, _BATCH_PAGES)):
+        rows = _rows_of(batch)
         if step == WHOLE:
-            yield _rows_of(batch)
-        elif len(rows := _rows_of(batch).during(*edges)):
-            yield rows.by_advertiser(minutes=False)
+            yield rows.at(np.full(len(rows), begin - 1)) if has_windows else rows
+        elif len(rows := rows.during(edges[0], edges[-1])):
+            yield rows.at(edges.searchsorted(rows.minute, "right") - 1).by_advertiser(has_windows)
+
+
+def read_overall(path: Path, ref: FileRef) -> Overall:
+    if extent := _header(path).get("totals", {}).get(OVERALL):
+        with FrameReader(path) as file:
+            data = file.read(*extent)
+        return Overall.unpack(data[_SIZE_BYTES:], int.from_bytes(data[:_SIZE_BYTES], "little"), ref.version)
+    overall = Overall()
+    contents: _Contents = "totals" if 1 in _header(path).get("totals", ()) else "counts"
+    for space in campaign_spaces(path):
+        for piece in read_pages(path, ref, contents, 1, *in_space(space)):
+            overall.add_counts(piece)
+    for piece in read_pages(path, ref, "marks"):
+        overall.add_marks(piece)
+    return overall
 
 
 def _batches_of(path: Path, step: int, keys: list[bytes], most_keys: int) -> Iterator[Series]:
@@ -348,7 +377,7 @@ def _cut(path: Path, ref: FileRef, kind: Kind, edges: Integers) -> tuple[int, in
 
 
 def read_pages(
-    path: Path, ref: FileRef, kind: Kind, step: int = 1, low: bytes = b"", high: bytes = b"\xff"
+    path: Path, ref: FileRef, kind: _Contents, step: int = 1, low: bytes = b"", high: bytes = b"\xff"
 ) -> Iterator[Series]:
     """The rows with keys in [low, high), in order. A roll-up's row has the minute at which its window begins."""
     pages, rows = [], 0

@@ -62,13 +62,9 @@ class Restoration:
         shared = self.manifest.shared
         lineage = list(shared.lineage.items())
         starts = range(0, max(1, len(shared.revoked), len(lineage)), REVOCATIONS_AT_ONCE)
-        parts = [(start, dict[str, tuple[str, ...]]()) for start in starts]
         agencies = list(shared.agencies.items()) if keep_tokens else []
-        parts += [
-            (starts.stop, dict(agencies[at : at + AGENCIES_AT_ONCE]))
-            for at in range(0, len(agencies), AGENCIES_AT_ONCE)
-        ]
-        for start, clients in parts:
+        lists = [dict(agencies[at : at + AGENCIES_AT_ONCE]) for at in range(0, len(agencies), AGENCIES_AT_ONCE)]
+        for start, clients in [*((start, {}) for start in starts), *((starts.stop, each) for each in lists)]:
             revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
             begin = Begin(
                 self.id,

@@ -16,6 +16,7 @@ from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.messages import JSON, Download, Reply, Request, Response, problem
 from kestrel.http.tokens import check_name
 from kestrel.serving.calendar import check_range
+from kestrel.serving.overall.messages import RankAdvertisers
 
 PROGRESS_EVERY_S = 0.5
 
@@ -24,6 +25,7 @@ def install(node: Host) -> None:
     node.network.handle(leader.AskPlan, partial(leader.plan, node), stoppable=True)
     node.network.handle(leader.AskArchives, partial(leader.archives, node))
     node.network.handle(leader.AskAdvertisers, partial(leader.advertisers, node), stoppable=True)
+    node.network.handle(RankAdvertisers, partial(leader.rank, node), stoppable=True)
     node.network.handle(Task, partial(tasks.run_task, node), stoppable=True)
     node.network.handle(tasks.AskAlive, tasks.alive)
     if node.api is not None:

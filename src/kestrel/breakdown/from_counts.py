@@ -78,6 +78,11 @@ def largest(store: FileStore, question: Question, done: Subtotal, schedule: Sche
     return Found(rows.counts.sum(axis=0).tolist(), top.pack(), types=types.pack() if len(types.keys) else None)
 
 
+def most_events(store: FileStore, question: Question, done: Subtotal) -> dict[str, int]:
+    top = Rows.unpack(largest(store, question, done).rows or b"")
+    return dict(zip(map(bytes.decode, top.keys.to_pylist()), top.events.tolist(), strict=True))
+
+
 def _pieces(path: Path, block: FileRef, minutes: tuple[int, int], question: Question, low: bytes) -> Iterator[Series]:
     keys = ALL_KEYS if question.advertiser is None else key_range(question.advertiser, question.campaign)
     for first, end in sorted(in_space(space, keys) for space in campaign_spaces(path)):

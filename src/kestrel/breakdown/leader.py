@@ -6,15 +6,18 @@ from itertools import pairwise
 import numpy as np
 from msgspec import Struct
 
-from kestrel.breakdown.from_counts import Subtotal, add_up, largest
+from kestrel.breakdown.from_counts import Subtotal, add_up, largest, most_events
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between, number_ranges, outline
 from kestrel.errors import Expired
+from kestrel.partition.partition import Partition
 from kestrel.serving import source
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import check_raw
+from kestrel.serving.overall.messages import RankAdvertisers, Ranked
+from kestrel.serving.stream import first_minute
+from kestrel.serving.windows import check_kept, check_raw
 from kestrel.settings import Settings
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import extents_in, records_until, survey
@@ -99,31 +102,54 @@ async def archives(node: Host, request: AskArchives) -> list[FileRef]:
 async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
     source.check_open(node)
     question, partition = request.question, await source.confirmed(node, request.partition)
-    start, end = question.start, question.end
 
     async def attempt() -> Counted:
         timeline = partition.timeline
         _check_counts(timeline, question)
-        timeline.check_counted(start, end)
-        snapshot, exact_until = _snapshot(timeline, question, timeline.as_of), timeline.exact_until
-        exact, in_force, live = (start, min(end, exact_until)), timeline.in_force.number, []
-        schedule = outline(timeline.schedule, start, end)
-        blocks = visible(timeline.campaign_blocks(*exact), timeline.schedule, *exact)
-        for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):
-            if partition.timeline.exact_until > minute or partition.timeline.in_force.number != in_force:
-                raise Superseded("windows became exact, or got new rules, while they were being read; try again")
-            if len(table := source.fold_of(partition).counter.tallies.table(minute, minute + 1, True, views=False)):
-                live.append(table)
-                await asyncio.sleep(0)  # All the open minutes at once would hold up the loop that saves events.
-        done = Subtotal()
-        while not done.rows or done.blocks < len(blocks):
-            files = [block for block, _ in done.next_of(blocks)]
-            done = await read_files(node, partition, "read", files, add_up, question, done, done.next_of(blocks), live)
-            live = []
+        snapshot = _snapshot(timeline, question, timeline.as_of)
+        schedule = outline(timeline.schedule, question.start, question.end)
+        done = await _add_counts(node, partition, question)
         return Counted(snapshot, await node.workers.read("read", largest, question, done, schedule))
 
     async with node.workers.turn("read", ""):
         return await with_new_snapshots(attempt)
+
+
+async def rank(node: Host, request: RankAdvertisers) -> Ranked:
+    """For the top of the whole network's counts."""
+    partition = await source.partition_for(node, request, request.end)
+
+    async def attempt() -> Ranked:
+        timeline = partition.timeline
+        start = first_minute(request.start, timeline.counts_floor, timeline.time)
+        check_kept(timeline.counts_floor, start := max(start, timeline.counts_floor) if request.clips else start)
+        question = Question(start, request.end, ("advertiser",), request.count)
+        done = await _add_counts(node, partition, question)
+        return Ranked(await node.workers.read("read", most_events, question, done))
+
+    async with node.workers.turn("read", ""):
+        return await with_new_snapshots(attempt)
+
+
+async def _add_counts(node: Host, partition: Partition, question: Question) -> Subtotal:
+    """Of the timeline as it is now, with the provisional counts as they are while it is read."""
+    timeline, start, end = partition.timeline, question.start, question.end
+    timeline.check_counted(start, end)
+    exact_until, in_force, live = timeline.exact_until, timeline.in_force.number, []
+    exact = start, min(end, exact_until)
+    blocks = visible(timeline.campaign_blocks(*exact), timeline.schedule, *exact)
+    for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):
+        if partition.timeline.exact_until > minute or partition.timeline.in_force.number != in_force:
+            raise Superseded("windows became exact, or got new rules, while they were being read; try again")
+        if len(table := source.fold_of(partition).counter.tallies.table(minute, minute + 1, True, views=False)):
+            live.append(table)
+            await asyncio.sleep(0)  # All the open minutes at once would hold up the loop that saves events.
+    done = Subtotal()
+    while not done.rows or done.blocks < len(blocks):
+        files = [block for block, _ in done.next_of(blocks)]
+        done = await read_files(node, partition, "read", files, add_up, question, done, done.next_of(blocks), live)
+        live = []
+    return done
 
 
 def _check_readable(timeline: Timeline, question: Question) -> None:

@@ -166,6 +166,8 @@ class Tally:
     def cells(
         self, advertiser: bytes, start: int, end: int, campaign: bytes | None, named: bool, second: bool = False, /
     ) -> list[tuple[int, bytes, bytes]]: ...
+    def totals(self, advertisers: list[bytes], start: int, end: int, /) -> list[tuple[int, bytes]]:
+        """By minute, eight 64-bit sums for each advertiser and then for everyone: the counts, and the second rows."""
     def render(
         self,
         advertiser: bytes,

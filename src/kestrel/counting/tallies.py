@@ -271,6 +271,17 @@ class Tallies:
             self._make_room(recalled)
         return found
 
+    def totals(self, advertisers: list[bytes], start: int, end: int) -> dict[int, dict[Space, NDArray[np.int64]]]:
+        """By minute, what the campaigns add up to: a row for each of these advertisers, and a last for everyone."""
+        found: dict[int, dict[Space, NDArray[np.int64]]] = {}
+        for space, tally in {CAMPAIGNS: self.campaigns, **self._others.get("", {})}.items():
+            for minute, data in tally.totals(advertisers, start, end):
+                rows = np.frombuffer(data, INT64).reshape(-1, 2, len(COUNT_NAMES))
+                found.setdefault(minute, {})[space] = rows[:, 0]
+                if rows[-1, 1].any():
+                    found[minute][space.second] = rows[:, 1]
+        return found
+
     def render_view(self, view: str, advertiser: str, minute: int, keys: Iterable[str] | None = None) -> bytes:
         """A window's `rows` as JSON, or just those with these keys. It must not have overflowed."""
         recalled = self._recall_all(view, name := utf8(advertiser), minute, minute + 1)

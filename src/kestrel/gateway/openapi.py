@@ -59,7 +59,12 @@ _CLUSTER = said(TEXT, "A cluster with another id answers 409, and writes nothing
 _LENIENT = said(FLAG, "Rejected events then leave the status at 200 or 202.")
 _RANK = COUNT | {"maximum": 999_999_999}
 _TOP = said(_RANK, "Keep this many campaigns, those with the most events in the range, and add up the rest as `other`.")
-_AFTER = said(COUNT, "A cursor. The answer is at least as new, and is given even if it is stale.")
+_ALL = said(FLAG, "In place of `advertiser`: the whole network. Windows then list `advertisers`, 100 by default.")
+_ALIGN = said(FLAG, "`from` and `to` may then be any times, and are moved outwards to whole minutes.")
+_STEP = choice("minute", "hour", "day", "month", "total")
+_ZONE = said(TEXT, "The IANA zone whose hours, days and months are meant. UTC by default.")
+_WHERE = said(array(TEXT), "`FIELD:VALUE`. One field's values are alternatives, and an empty value matches null.")
+_AFTER = said({"anyOf": [COUNT, TEXT]}, "A cursor. The answer is at least as new, and is given even if it is stale.")
 _FIELDS = TEXT | {"pattern": "^({0})(,({0}))*$".format("|".join(FIELDS))}
 _PATH = {"epoch": COUNT, "partition": COUNT, "advertiser": NAME}
 _DRAINING = record(node=TEXT, draining=FLAG)
@@ -145,8 +150,10 @@ OPERATIONS = {
         optional={
             **_ADVERTISER,
             "campaign": NAME,
-            "step": choice("minute", "hour", "day", "month", "total"),
-            "tz": said(TEXT, "The IANA zone whose hours, days and months are meant. UTC by default."),
+            "all": _ALL,
+            "align": _ALIGN,
+            "step": _STEP,
+            "tz": _ZONE,
             "after": _AFTER,
             "format": choice("json", "csv"),
             "top": _TOP,
@@ -163,6 +170,7 @@ OPERATIONS = {
             "campaign": NAME,
             "from": _MINUTE,
             "after": _AFTER,
+            "all": _ALL,
             "delta": _DELTA,
             "view": _VIEW,
             "top": _TOP,

@@ -76,6 +76,7 @@ _BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
 _ISSUING = _DRY_RUN | {"accept_missing": said(FLAG, "Bill although events that `of_sum` prices have no value.")}
 _HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
+_POSITION = {"anyOf": [COUNT, TEXT]}
 _CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT), "expires": nullable(TEXT)}
 _CLIENTS = {"advertisers": said(array(NAME), "Those of an agency's token, 1,000 at most.")}
 _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than was asked for.")
@@ -133,7 +134,8 @@ SCHEMAS: dict[str, Schema] = {
             "incomplete": said(FLAG, "An accepted loss of records may have left its counts too low."),
             "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
             "other": said(ref("Tally"), "With `top` or `view`: the sum of all that is not listed."),
-            "campaigns": said(mapping(ref("Tally")), "Without `view`."),
+            "campaigns": said(mapping(ref("Tally")), "Without `view` or `all`."),
+            "advertisers": said(mapping(ref("Tally")), "With `all`."),
             "rows": said(array({"allOf": [ref("Tally"), record(key=array(nullable(TEXT)))]}), "With `view`."),
             "overflow": said(FLAG, "A minute had too many keys in the view, so all its events are in `other`."),
         },
@@ -141,23 +143,24 @@ SCHEMAS: dict[str, Schema] = {
         end=TIME,
         kind=choice("provisional", "exact"),
         closed=FLAG,
-        version=said(COUNT, "A log position. It never falls."),
+        version=said(_POSITION, "A log position, or with `all` a sum of them as decimal text. It never falls."),
         epoch=COUNT,
     ),
     "Counts": record(
         optional={
             "known": said(FLAG, "False if the advertiser has neither rates nor counts. Otherwise it is absent."),
+            "advertiser": said(TEXT, "Without `all`."),
+            "all": FLAG,
             "fields": said(array(TEXT), "With `view`: the fields of its keys."),
             "ranked": said(COUNT, "With `top`: how many campaigns have events in the range and match `search`."),
             "replayed_through": said(
                 COUNT, "Every replay up to this epoch has switched for this advertiser, or was cancelled."
             ),
         },
-        advertiser=TEXT,
         as_of=said(TIME, "Every event saved before this is included."),
         stale=FLAG,
         age_ms=said(nullable(INTEGER), "At most how old `as_of` is, if that is known."),
-        cursor=said(COUNT, "Pass it as `after`."),
+        cursor=said(_POSITION, "Pass it as `after`. With `all` it is text."),
         exact_until=TIME,
         floor=said(TIME, "Counts before this have expired."),
         raw_floor=said(TIME, "Raw records before this have expired, so replays, audits and breakdowns begin here."),

@@ -64,6 +64,7 @@ from kestrel.partition.scrub import scrub_logs
 from kestrel.partition.shard import Shard
 from kestrel.python import Threads
 from kestrel.serving import direct, publish, source
+from kestrel.serving.overall import replica as overall
 from kestrel.slowpath import loss_api
 from kestrel.sources import endpoint as sources
 from kestrel.storage.wal import Wal
@@ -138,7 +139,7 @@ class Node:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
-        for area in breakdown, changes, epochs, staging, control_api, upgrade, dashboard, backup, stripes:
+        for area in overall, breakdown, changes, epochs, staging, control_api, upgrade, dashboard, backup, stripes:
             area.install(self)
 
     @property

@@ -108,7 +108,7 @@ def _few_edges(start: int, end: int, step: str, zone: ZoneInfo) -> list[int]:
 
 def query_of(request: Request) -> Query:
     step, zone = request.query.get("step", "minute"), request.query.get("tz", "UTC")
-    start, end, rules = request.minute("from"), request.minute("to"), calendar.zone_named(zone)
+    (start, end), rules = request.bounds(), calendar.zone_named(zone)
     if calendar.estimate(start, end, step) > FEW_WINDOWS:
         edges, steps = [start, end], (step, zone)
     else:
@@ -127,11 +127,14 @@ Ask = Callable[[ReadCounts], Awaitable[tuple[Counts, float]]]
 """As `source.ask`."""
 
 
-class _Answer:
-    """What depends on the age is made anew if its write is held up."""
+class Answer:
+    """What depends on the age is made anew if its write is held up. `opening` is how its JSON begins."""
 
-    def __init__(self, request: Request, counts: Counts, began: float, is_csv: bool, is_poll: bool) -> None:
-        self._request, self._counts, self._began, self._is_csv = request, counts, began, is_csv
+    def __init__(
+        self, request: Request, opening: bytes, counts: Counts, began: float, is_csv: bool, is_poll: bool = False
+    ) -> None:
+        self._request, self._opening, self._counts, self._began, self._is_csv = request, opening, counts, began, is_csv
+        self.has_rest = counts.rest is not None
         self._tag = (counts.tag or _tag_of(counts.windows)).decode() if is_poll else ""
         self._is_known = is_poll and self._tag in request.headers.get("if-none-match", "")
         self._stale = self._lacks_rest = False
@@ -161,18 +164,17 @@ class _Answer:
         if self._is_csv:
             kind, first = "text/csv; charset=utf-8", render.finish_csv(counts.windows, mark.as_of, self._stale)
             headers = {
-                "Kestrel-Cursor": str(mark.position),
+                "Kestrel-Cursor": str(mark.cursor),
                 "Kestrel-As-Of": format_time(mark.as_of),
                 "Kestrel-Stale": str(self._stale).lower(),
             } | ({"Kestrel-Known": "false"} if counts.is_unknown else {})
         else:
             kind, ranked = JSON, b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
-            opening = render.answer_opening(request.advertiser, counts.fields, not counts.is_unknown)
-            first = opening + ranked + mark.fields(age_ms)
+            first = self._opening + ranked + mark.fields(age_ms)
             if self._tag and takes_gzip(request.headers.get("accept-encoding", "")):
                 headers["Content-Encoding"], self._packer, first = "gzip", Packer(first), b""
             first += counts.windows
-        body = self._encoded(first, counts.rest is None)
+        body = self._encoded(first, not self.has_rest)
         return Response(body, 200, kind, headers, good_until=good_until, fresh_until=fresh_until)
 
     def further(self, piece: bytes, is_last: bool) -> bytes:
@@ -201,7 +203,8 @@ async def get(
         if counts.rest:
             node.network.send(counts.rest.node, DropRest(counts.rest.ticket))
         raise
-    answer, rest = _Answer(request, counts, began, read.csv, is_poll), counts.rest
+    opening = render.answer_opening(advertiser, counts.fields, not counts.is_unknown)
+    answer, rest = Answer(request, opening, counts, began, read.csv, is_poll), counts.rest
     if rest is None or answer.is_known():
         if rest is not None:
             node.network.send(rest.node, DropRest(rest.ticket))

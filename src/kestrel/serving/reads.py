@@ -25,6 +25,8 @@ from kestrel.serving.channel import Memory
 from kestrel.serving.counts import Counts, ReadCounts
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject, selection_of
+from kestrel.serving.overall import asking
+from kestrel.serving.overall.following import NetworkStream, NetworkStreams
 from kestrel.serving.poll import MOST_WINDOWS, Poll, Question
 from kestrel.serving.polling import PollChannel
 from kestrel.serving.rounds import Rounds
@@ -40,6 +42,8 @@ from kestrel.workers.fair import Haste
 
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
+NETWORK = ""
+"""Reads of the whole network take their turns as one advertiser does, under this name."""
 _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 _shared_range = lru_cache(maxsize=256)(range)
@@ -79,6 +83,7 @@ class Reads:
         self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(shedding_per_s), Tops(host)
         self._throttle, self._sharing = Throttle(), Sharing[tuple[Counts, float]]()
         self.rounds = rounds = Rounds(host)
+        self._network = NetworkStreams(host, rounds.period_s)
         rounds.before.append(self._admit_waiting)
         rounds.overload.watch(self._admission.wait_s)
         host.spawn(rounds.run())
@@ -108,6 +113,8 @@ class Reads:
             self.rounds.wake()
 
     async def counts(self, request: Request) -> Reply:
+        if asking.is_asked_for(self._host, request):
+            return await self._network_counts(request)
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         answer = _Awaited()
         if (question := self.question(request, answer.delegate)) is None:
@@ -115,6 +122,16 @@ class Reads:
         else:
             self.offer(Poll(question, after, answer, time.monotonic()))
         return await answer or await self.long_read(request, after, arrived)
+
+    async def _network_counts(self, request: Request) -> Reply:
+        question, arrived, turn = (
+            asking.question_of(self._host, request),
+            time.monotonic() - request.waited_s,
+            _Awaited(),
+        )
+        self.offer(_Ticket(NETWORK, LONG_READ * self._host.view.settings.partitions, arrived, turn.delegate, turn.fail))
+        read = partial(asking.get, self._host, request, question)
+        return await turn or await self._throttle.run(NETWORK, COUNTS, read, arrived)
 
     async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
         is_poll = _is_plain(request) and request.minute("to") - request.minute("from") <= MOST_WINDOWS
@@ -142,6 +159,8 @@ class Reads:
             check_range(start, start)
         # A browser that reconnects repeats its first address, and adds the newer cursor as a header.
         given = (request.query.get("after"), request.headers.get("last-event-id") or None)
+        if asking.is_asked_for(self._host, request):
+            return await self._network_stream(request, NetworkStream(start, asking.cursor_in(self._host, *given)))
         after = max((cursor for cursor in map(source.parse_cursor, given) if cursor is not None), default=None)
         advertiser, stream = request.advertiser, Stream(_subject(request), start, after, request.flag("delta"))
         stream.takes_advice = request.flag("advice")
@@ -155,13 +174,14 @@ class Reads:
             arrived = -math.inf
         begin = partial(self._open, stream, advertiser, top, arrived)
         self.offer(_Ticket(advertiser, LONG_READ + max(0, hours), arrived, begin, stream.fail))
-        try:
-            if error := await stream.ready:
-                raise error
-        except asyncio.CancelledError:
-            stream.close()
-            raise
-        return stream
+        return await _once_ready(stream)
+
+    async def _network_stream(self, request: Request, stream: NetworkStream) -> Feed:
+        request.flag("delta")  # Its windows are always whole.
+        stream.takes_advice, arrived = request.flag("advice"), time.monotonic() - request.waited_s
+        begin = partial(self._network.add, stream, asking.top_in(request, LARGEST_TOP))
+        self.offer(_Ticket(NETWORK, LONG_READ, arrived, begin, stream.fail))
+        return await _once_ready(stream)
 
     def _open(self, stream: Stream, advertiser: str, top: Top | None, arrived: float) -> None:
         if stream.closed:
@@ -187,6 +207,7 @@ class Reads:
             stream.fail(error)
 
     def end_streams(self, error: KestrelError) -> None:
+        self._network.end_all(error)
         for channel in self._streams.values():
             channel.end_all(error)
 
@@ -211,6 +232,16 @@ class Reads:
             self._streams[partition, standby] = channel
             self.rounds.channels.append(channel)
         return channel
+
+
+async def _once_ready(stream: Stream | NetworkStream) -> Feed:
+    try:
+        if error := await stream.ready:
+            raise error
+    except asyncio.CancelledError:
+        stream.close()
+        raise
+    return stream
 
 
 def _is_plain(request: Request) -> bool:

@@ -57,13 +57,16 @@ class Label(Struct, frozen=True, gc=False):
     through: int | None = None
     epochs: tuple[int, ...] | None = None
     incomplete: bool = False
+    is_sum: bool = False
+    """Its version is a sum of positions. That may pass 2**53, and so is written as text."""
 
     @lru_cache(maxsize=4096)  # noqa: B019
     def opening(self, member: str = "campaigns") -> bytes:
         """The window's JSON up to the value of that member. All advertisers share it, unless they were amended."""
+        version = f'"{self.version}"' if self.is_sum else self.version
         text = (
             f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
-            f'"closed":{_boolean(self.closed)},"version":{self.version},"epoch":{self.epoch},'
+            f'"closed":{_boolean(self.closed)},"version":{version},"epoch":{self.epoch},'
         )
         if self.cause is not None:
             text += f'"cause":"{self.cause}","through":{self.through},'
@@ -111,6 +114,10 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     def as_of(self) -> int:
         return self.time - self.lag_ms
 
+    @property
+    def cursor(self) -> int | str:
+        return self.position
+
     def age_after(self, seconds: float) -> int | None:
         """With the time that an answer may still wait in the gateway, after the last look at the clock."""
         return None if self.age_ms is None else int(self.age_ms + (seconds + limits.TRANSIT_S) * 1000) + 1
@@ -118,9 +125,10 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     def fields(self, age_ms: int | None) -> bytes:
         """An answer's JSON from after the advertiser to before the first window."""
         replayed = f',"replayed_through":{self.replayed_through}' if self.replayed_through else ""
+        cursor = f'"{self.cursor}"' if isinstance(self.cursor, str) else self.position
         return (
             f',"as_of":"{format_time(self.as_of)}","stale":{_boolean(is_stale(age_ms))},'
-            f'"age_ms":{ages.as_text(age_ms)},"cursor":{self.position},'
+            f'"age_ms":{ages.as_text(age_ms)},"cursor":{cursor},'
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
             f'"floor":"{format_minute(self.floor)}","raw_floor":"{format_minute(self.floor + self.without_records)}"'
             f'{replayed},"windows":['
@@ -132,7 +140,7 @@ class Moment:
 
     def __init__(self, mark: Watermark, began: float) -> None:
         self.mark, self._began = mark, began
-        self.event = b"id: %d\ndata: " % mark.position
+        self.event = f"id: {mark.cursor}\ndata: ".encode()
         self._fields, self.stale, self._valid_until = b"", False, -math.inf
         self.good_until = self.fresh_until = -math.inf
         """Of the last `fields`."""

@@ -36,7 +36,7 @@ FETCH_TIMEOUT_S = 10.0
 _WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, and then their writes, took.", "stage")
 
 
-def _until(period_s: float) -> float:
+def until_update(period_s: float) -> float:
     """About so long, until just after a turn."""
     least_s = (round(period_s / TICK_S) - 0.5) * TICK_S
     return least_s + until_next(TICK_S, AFTER_TURN_S - least_s)
@@ -95,11 +95,11 @@ class Rounds:
         if update := now > self._update_at - TICK_S / 2:
             change = _UPDATE_CHANGE[max(self.machine, self.overload.level)] * self._update_s
             self._update_s = min(max(self._update_s + change, UPDATE_S), SLOWEST_UPDATE_S)
-            self._update_at = now + _until(self._period_s())
+            self._update_at = now + until_update(self.period_s())
         in_use = [channel for channel in self.channels if channel.review(now, update)]
-        self._review_at = min(self._update_at, now + _until(UPDATE_S)) if in_use else 0.0
+        self._review_at = min(self._update_at, now + until_update(UPDATE_S)) if in_use else 0.0
 
-    def _period_s(self) -> float:
+    def period_s(self) -> float:
         cheap_s = sum(channel.streams for channel in self.channels) / CHEAP_MESSAGES_PER_S
         if cheap_s <= FASTEST_UPDATE_S and self.overload.level < Level.READS:
             return FASTEST_UPDATE_S if self.machine < Level.EVENTS else UPDATE_S

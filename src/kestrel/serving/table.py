@@ -30,11 +30,13 @@ class Table(Struct, frozen=True):
     """Those of a view. They take the place of `campaign`."""
     types: dict[str, bool] = {}
     """The types that have columns, in order, and whether each has those of a sum."""
+    is_network: bool = False
+    """Its rows are advertisers, and have no campaign."""
 
     @property
     def member(self) -> str:
         """The member of a window that holds its counts."""
-        return "rows" if self.fields else "campaigns"
+        return "rows" if self.fields else "advertisers" if self.is_network else "campaigns"
 
     @property
     def columns(self) -> dict[str, type]:
@@ -45,7 +47,7 @@ class Table(Struct, frozen=True):
         rest = _LABELS | self.count_columns | (_VIEW_FLAGS if self.fields else {})
         columns: dict[str, type] = {"advertiser": str}
         taken = {*columns, *rest, *_ADDED_BY_WRITERS}
-        for name in self.fields or ("campaign",):
+        for name in () if self.is_network else self.fields or ("campaign",):
             while name.lower() in taken:
                 name = f"key_{name}"
             taken.add(name.lower())
@@ -73,7 +75,7 @@ class Table(Struct, frozen=True):
 
     def with_types(self, found: Iterable[tuple[str, bool]]) -> "Table":
         """Each type comes with whether it has a sum."""
-        return Table(self.fields, dict(sorted({*self.types.items(), *found})))
+        return Table(self.fields, dict(sorted({*self.types.items(), *found})), self.is_network)
 
     def rows(self, advertiser: str, window: Json, *more: object) -> list[Row]:
         """A row without names holds `other`, or stands for an empty window, which might otherwise seem missing."""
@@ -84,17 +86,19 @@ class Table(Struct, frozen=True):
             if other != _NO_EVENTS or not named:
                 named.append(([None] * len(self.fields), other, flags[1]))
         else:
-            named = [((name,), tally, more) for name, tally in sorted(window["campaigns"].items())]
+            named = [((name,), tally, more) for name, tally in sorted(window[self.member].items())]
             if other or not named:
                 named.append(((None,), other or _NO_EVENTS, more))
-        return [(advertiser, *names, *about, *self.counts(tally), *last) for names, tally, last in named]
+        owner = () if self.is_network else (advertiser,)
+        return [(*owner, *names, *about, *self.counts(tally), *last) for names, tally, last in named]
 
 
 def types_in(window: Json) -> set[tuple[str, bool]]:
     """For `Table.with_types`."""
-    tallies = *window.get("campaigns", {}).values(), *window.get("rows", ()), window.get("other", {})
+    named = window.get("campaigns") or window.get("advertisers", {})
+    tallies = *named.values(), *window.get("rows", ()), window.get("other", {})
     return {(name, "sum" in each) for tally in tallies if "types" in tally for name, each in tally["types"].items()}
 
 
 def has_events(window: Json) -> bool:
-    return bool(window.get("campaigns") or window.get("rows") or window.get("other", _NO_EVENTS) != _NO_EVENTS)
+    return any(map(window.get, ("campaigns", "advertisers", "rows"))) or window.get("other", _NO_EVENTS) != _NO_EVENTS

@@ -199,12 +199,18 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
         if (!cell || !cell->window)
             cell = add_cell(self, item->sheet, item->window, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
         if (!cell || (batch->seconds && !add_second(cell, batch->seconds + i * COUNTS))) return false;
+        uint64_t *totals = item->sheet->totals;
+        for (size_t kind = 0; batch->seconds && kind < COUNTS; kind++) totals[COUNTS + kind] += batch->seconds[i * COUNTS + kind];
         if (batch->kinds) {
-            uint32_t *count = &cell->counts[batch->kinds[i] % COUNTS];
-            if (__builtin_add_overflow(*count, batch->amounts ? batch->amounts[i] : 1, count))
+            size_t kind = batch->kinds[i] % COUNTS;
+            int64_t amount = batch->amounts ? batch->amounts[i] : 1;
+            if (__builtin_add_overflow(cell->counts[kind], amount, &cell->counts[kind]))
                 return PyErr_Format(PyExc_OverflowError, TOO_MANY_EVENTS);
-        } else if (!add_counts(self, item->sheet, cell, (const uint64_t *)batch->amounts + i * COUNTS)) {
-            return false;
+            totals[kind] += (uint64_t)amount;
+        } else {
+            const uint64_t *amounts = (const uint64_t *)batch->amounts + i * COUNTS;
+            if (!add_counts(self, item->sheet, cell, amounts)) return false;
+            for (size_t kind = 0; kind < COUNTS; kind++) totals[kind] += amounts[kind];
         }
         ((uint64_t *)item->sheet->stamps.at)[cell->window - 1] = item->sheet->stamp = self->stamp;
     }
@@ -306,7 +312,7 @@ static void tally_dealloc(Tally *self) {
 DEFINE_TYPE(Tally, tally_new, tally_dealloc, METHOD("add", tally_add, METH_VARARGS),
             METHOD("collapse", tally_collapse, METH_VARARGS), METHOD("swap", tally_swap, METH_VARARGS),
             METHOD("size", tally_size, METH_VARARGS), METHOD("cells", tally_cells, METH_VARARGS),
-            METHOD("render", tally_render, METH_VARARGS),
+            METHOD("render", tally_render, METH_VARARGS), METHOD("totals", tally_totals, METH_VARARGS),
             METHOD("changed", tally_changed, METH_VARARGS), METHOD("export", tally_export, METH_VARARGS),
             METHOD("digest", tally_digest, METH_VARARGS), METHOD("forget", tally_forget, METH_VARARGS),
             METHOD("memory_bytes", tally_memory_bytes, METH_NOARGS));

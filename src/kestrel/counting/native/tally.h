@@ -52,6 +52,8 @@ typedef struct {
     /* The tally's stamp at each window's last change, and the newest of those. */
     Buffer stamps;
     uint64_t stamp;
+    /* The sums of all its cells: their counts, and then their second rows. */
+    uint64_t totals[2 * COUNTS];
 } Sheet;
 
 typedef struct {
@@ -106,6 +108,7 @@ static inline bool sheet_second(const Sheet *sheet, const Cell *cell, uint64_t r
 /* Reading, in tally_read.c and tally_export.c. */
 PyObject *tally_size(Tally *self, PyObject *args);
 PyObject *tally_cells(Tally *self, PyObject *args);
+PyObject *tally_totals(Tally *self, PyObject *args);
 PyObject *tally_render(Tally *self, PyObject *args);
 PyObject *tally_changed(Tally *self, PyObject *args);
 PyObject *tally_export(Tally *self, PyObject *args);

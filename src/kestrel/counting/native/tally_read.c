@@ -91,6 +91,39 @@ PyObject *tally_cells(Tally *self, PyObject *args) {
     return Py_NewRef(result);
 }
 
+PyObject *tally_totals(Tally *self, PyObject *args) {
+    PyObject *advertisers;
+    long long start, end;
+    if (!PyArg_ParseTuple(args, "O!LL", &PyList_Type, &advertisers, &start, &end)) return NULL;
+    size_t count = (size_t)PyList_GET_SIZE(advertisers);
+    for (size_t at = 0; at < count; at++)
+        if (!PyBytes_Check(PyList_GET_ITEM(advertisers, at))) return PyErr_Format(PyExc_TypeError, "an advertiser is bytes");
+    SCOPED_OBJECT *result = PyList_New(0);
+    if (!result) return NULL;
+    FOR_MINUTES(index, &self->minutes, start, end) {
+        Minute item = minutes_at(&self->minutes, index);
+        const Sheet *sheet = item.state;
+        SCOPED_OBJECT *rows = new_bytes((count + 1) * sizeof sheet->totals);
+        if (!rows) return NULL;
+        uint64_t *row = memset(bytes_of(rows), 0, count * sizeof sheet->totals), second[COUNTS];
+        for (size_t at = 0; at < count; at++, row += 2 * COUNTS) {
+            Cells cells = cells_of(sheet, PyList_GET_ITEM(advertisers, at), Py_None, NULL);
+            for (size_t i = 0; i < cells.count; i++) {
+                const Cell *cell = sheet_cell(sheet, cells.numbers[i]);
+                sheet_second(sheet, cell, second);
+                for (size_t kind = 0; kind < COUNTS; kind++) {
+                    row[kind] += self->wide ? sheet_count(sheet, cell, kind) : cell->counts[kind];
+                    row[COUNTS + kind] += second[kind];
+                }
+            }
+        }
+        memcpy(row, sheet->totals, sizeof sheet->totals);
+        SCOPED_OBJECT *minute = Py_BuildValue("LO", (long long)item.minute, rows);
+        if (!minute || PyList_Append(result, minute) < 0) return NULL;
+    }
+    return Py_NewRef(result);
+}
+
 static inline uint8_t *write_count(uint8_t *out, Slice label, uint64_t count) {
     memcpy(out, label.at, label.size);
     uint8_t *end = out + label.size + 1;

@@ -1,0 +1,1 @@
+"""The counts of the whole network: `all=true`, on `/v1/counts` and its stream."""
