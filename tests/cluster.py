@@ -297,7 +297,7 @@ class Cluster:
             return Reply(response.status, response.headers, response.read())
 
     def get(self, path: str, query: dict[str, Any] | None = None, **options: Any) -> Reply:
-        return self.request("GET", f"{path}?{urlencode(query)}" if query else path, **options)
+        return self.request("GET", f"{path}?{urlencode(query, doseq=True)}" if query else path, **options)
 
     def post(self, path: str, body: Any = None, **options: Any) -> Reply:
         return self.request("POST", path, body, **options)

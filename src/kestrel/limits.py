@@ -67,10 +67,14 @@ TRANSIT_S = 0.25
 # Breakdowns: how many scan at once for one gateway, and the rows of an answer
 BREAKDOWNS = 4
 BREAKDOWN_ROWS = 100_000
+BREAKDOWN_FIELDS = 8
 # The keys and counts that one pass holds, what a task of the first pass may add to them, and the passes
 BREAKDOWN_BYTES = 64 * MIB
 BREAKDOWN_FIRST_BYTES = 8 * MIB
 BREAKDOWN_PASSES = 32
+# With distinct=user: the pairs of a row and a user that one task may return, and that the gateway keeps on its disk
+USERS_IN_TASK = 4_000_000
+USERS_ON_DISK = 128_000_000
 
 # Reads that wait for one worker of one node: in all, and for each advertiser
 WAITING_READS = 1024

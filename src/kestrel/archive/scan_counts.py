@@ -5,7 +5,7 @@ A block never changes and its name is never reused, so what it adds up to is rem
 
 import math
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import compress, count, pairwise
@@ -134,18 +134,21 @@ class Known:
         self.size = held + _KEY_BYTES * len(self.numbers)
 
 
-_known: dict[tuple[str, str | None, Space], Known] = {}
+_known: dict[Hashable, Known] = {}
 
 
 @contextmanager
-def remembering(advertiser: str, campaign: str | None, space: Space = CAMPAIGNS) -> Iterator[Known]:
-    known = _known.pop((advertiser, campaign, space), None) or Known()
+def remembering(
+    advertiser: str, campaign: str | None, space: Space = CAMPAIGNS, where: Hashable = ()
+) -> Iterator[Known]:
+    """`where` stands for the scan's `matches`."""
+    known = _known.pop(key := (advertiser, campaign, space, where), None) or Known()
     try:
         yield known
     finally:
         known.trim()
         if known.totals or known.live:
-            _known[advertiser, campaign, space] = known
+            _known[key] = known
         while len(_known) > _REMEMBERED_ADVERTISERS or sum(each.size for each in _known.values()) > REMEMBERED_BYTES:
             del _known[next(iter(_known))]
 
@@ -166,9 +169,9 @@ class _Part:
         return self.block.name, self.edges.tobytes() + self.overflowed.tobytes()
 
 
-def _among(cells: Cells, names: Names) -> Cells:
+def _among(cells: Cells, names: Names, matches: Callable[[str], bool] | None) -> Cells:
     keys = cells.keys()
-    is_wanted = [names[0] <= key < names[1] for key in keys]
+    is_wanted = [names[0] <= key < names[1] and (not matches or matches(key.decode())) for key in keys]
     counts = np.frombuffer(cells.counts, cells.code).reshape(-1, 4)[is_wanted]
     return Cells(NAME_END.join([*compress(keys, is_wanted), b""]), counts.tobytes(), cells.code)
 
@@ -189,7 +192,10 @@ class Scan:
         space: Space = CAMPAIGNS,
         overflowed: Integers = _NO_MINUTES,
         names: Names = ALL_NAMES,
+        matches: Callable[[str], bool] | None = None,
     ) -> None:
+        """Rows are left out unless their name lies among `names`, and `matches`."""
+        self._matches = matches
         self._keys, self._known, self._windows = key_range(*subject, space), known, len(edges) - 1
         self.on_read: Callable[[int], object] = lambda rows: None
         self._events = slice(space.event_measures)
@@ -205,7 +211,8 @@ class Scan:
         self.prefix, _ = key_range(subject[0], None, space)
         if names != ALL_NAMES:
             self._keys = self.prefix + names[0], self.prefix + names[1]
-            live = {minute: some for minute, cells in live.items() if (some := _among(cells, names)).counts}
+        if names != ALL_NAMES or matches:
+            live = {minute: some for minute, cells in live.items() if (some := _among(cells, names, matches)).counts}
         self._live = []
         known.live = {minute: each for minute, each in known.live.items() if minute >= exact_until}
         for minute, cells in live.items():
@@ -277,6 +284,9 @@ class Scan:
             edges = np.unique(np.concatenate([edges, overflowed, overflowed + 1]))
         for batch in read_batches(part.path, part.block, edges, self._keys, only):
             self.on_read(len(batch))
+            if self._matches:
+                is_wanted = np.array([self._matches(key[len(self.prefix) :].decode()) for key in batch.keys])
+                batch = batch.take(np.flatnonzero(is_wanted.take(batch.key)))
             if len(overflowed):
                 is_over = np.isin(first := edges.take(batch.minute), overflowed)
                 batch = batch.at(part.edges.searchsorted(first, "right") - 1)

@@ -7,16 +7,18 @@ from functools import partial
 
 import msgspec
 
-from kestrel import limits
-from kestrel.breakdown import leader, tasks
-from kestrel.breakdown.gather import Breakdown, needs_scan
+from kestrel import levels, limits
+from kestrel.breakdown import leader, reach, tasks
+from kestrel.breakdown.gather import Breakdown, named_in, needs_scan
 from kestrel.breakdown.host import Host
 from kestrel.breakdown.messages import FIELDS, Question, Task
+from kestrel.breakdown.names import canonical, check_for_reader
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.messages import JSON, Download, Reply, Request, Response, problem
-from kestrel.http.tokens import check_name
-from kestrel.serving.calendar import check_range
+from kestrel.http.tokens import Kind, check_name
+from kestrel.serving import calendar
 from kestrel.serving.overall.messages import RankAdvertisers
+from kestrel.serving.where import where_of
 
 PROGRESS_EVERY_S = 0.5
 
@@ -28,6 +30,7 @@ def install(node: Host) -> None:
     node.network.handle(RankAdvertisers, partial(leader.rank, node), stoppable=True)
     node.network.handle(Task, partial(tasks.run_task, node), stoppable=True)
     node.network.handle(tasks.AskAlive, tasks.alive)
+    reach.forget_earlier(node)
     if node.api is not None:
         node.api.route("GET", "/v1/breakdown", _Endpoint(node).get)
 
@@ -39,7 +42,11 @@ class _Endpoint:
 
     async def get(self, request: Request) -> Reply:
         question, csv = question_of(request), request.choice("format", "json", "csv") == "csv"
-        breakdown = Breakdown(self._node, question)
+        if is_readers := request.token is not None and request.token.kind == Kind.READER:
+            check_for_reader(named_in(question))
+        if new := [*({*question.by} - {*FIELDS}), *request.query.keys() & {"where", "step", "distinct"}]:
+            levels.require(self._node.view.level, f"a breakdown with {new[0]!r}", 7)
+        breakdown = Breakdown(self._node, question, is_readers)
         if not request.flag("progress"):
             kind = "text/csv; charset=utf-8" if csv else JSON
             first, *rest = await self._answer(breakdown, question, csv)
@@ -74,16 +81,19 @@ class _Endpoint:
 
 
 def question_of(request: Request) -> Question:
-    start, end, query = request.minute("from"), request.minute("to"), request.query
-    check_range(start, end)
+    (start, end), query = request.bounds(), request.query
+    calendar.check_range(start, end)
     by = tuple(name.strip() for name in request.required("by").split(","))
-    for at, name in enumerate(by):
-        if name not in FIELDS:
-            raise Invalid(f"by has the unknown field {name[:64]!r}; use {', '.join(FIELDS)}, with commas between")
-        if name in by[:at]:
-            raise Invalid(f"by has {name} twice")
+    if len(by) > limits.BREAKDOWN_FIELDS:
+        raise Invalid(f"by may have {limits.BREAKDOWN_FIELDS} fields at most")
+    for at, name in enumerate(fields := [*map(canonical, by)]):
+        if name in fields[:at]:
+            raise Invalid(f"by has {by[at]} twice")
     top = query.get("top", "100")
     if not (top.isascii() and top.isdigit() and len(top) < 18 and int(top) <= limits.BREAKDOWN_ROWS):
         raise Invalid(f"top {top[:64]!r} is not a number from 0 to {limits.BREAKDOWN_ROWS:,}")
     advertiser, campaign = (check_name(query[n], n) if n in query else None for n in ("advertiser", "campaign"))
-    return Question(start, end, by, int(top), advertiser, campaign)
+    zone = calendar.zone_named(query.get("tz", "UTC"))
+    edges = tuple(calendar.edges(start, end, query["step"], zone)) if "step" in query else ()
+    counts_users = "distinct" in query and request.choice("distinct", "user") == "user"
+    return Question(start, end, by, int(top), advertiser, campaign, where_of(request, canonical), edges, counts_users)

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Generator, Iterator, Sequence
 from itertools import zip_longest
 from typing import TypeVar, cast
 
@@ -10,13 +10,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
+from kestrel.archive.series import Integers
+from kestrel.breakdown.cells import count_listed
 from kestrel.breakdown.host import Host
 from kestrel.breakdown.leader import AskAdvertisers, AskPlan, Counted, Plan
 from kestrel.breakdown.messages import Found, Pass, Question, Task
-from kestrel.breakdown.render import render_in_pieces
+from kestrel.breakdown.names import check_for_reader
+from kestrel.breakdown.reach import counting_users
+from kestrel.breakdown.render import Details, render_in_pieces
 from kestrel.breakdown.search import Search, advance, combine, top_of
 from kestrel.breakdown.tasks import Runner
-from kestrel.breakdown.types import empty_sums
+from kestrel.breakdown.types import empty_sums, summed_by_window
 from kestrel.client.tasks import task_group
 from kestrel.counting.decode import partition_of
 from kestrel.counting.schedule import between
@@ -41,34 +45,69 @@ class Progress(Struct, rename={"number": "pass"}):
 
 
 def needs_scan(question: Question) -> bool:
-    return question.by != ("advertiser",)
+    return question.by != ("advertiser",) or bool(question.where or question.edges or question.counts_users)
+
+
+def named_in(question: Question) -> list[str]:
+    return [*question.by, *(name for name, _ in question.where), *(["user"] if question.counts_users else [])]
 
 
 class Breakdown:
-    def __init__(self, node: Host, question: Question) -> None:
-        self._node, self._question = node, question
+    def __init__(self, node: Host, question: Question, is_readers: bool = False) -> None:
+        self._node, self._question, self._is_readers = node, question, is_readers
         self._runner, self._client = Runner(node), secrets.token_hex(8)
         self.progress, self._has_types = Progress(), False
 
     async def answer(self, csv: bool) -> list[bytes]:
         node, question = self._node, self._question
         lane: Lane = "breakdown" if needs_scan(question) else "read" if question.top <= QUICK_TOP else "scan"
-        sums: list[bytes] = []
         if needs_scan(question):
             plans = await self._ask_leaders(AskPlan, Plan)
+            if self._is_readers:
+                check_for_reader(named_in(question), {field for plan in plans.values() for field in plan.viewed})
             snapshots, top = [plan.snapshot for plan in plans.values()], await self._search(plans)
-            sums = [rows for plan in plans.values() for rows in empty_sums(plan.schedule, question.start, question.end)]
-            parts: Sequence[Found] = ()
-            if self._has_types:
-                self.progress = Progress(self.progress.number + 1)
-                parts = await self._pass(plans, Pass(types_of=top.rows))
+            details = await self._details(plans, top.rows or b"")
         else:
             node.workers.prepare(lane)
             replies = (await self._ask_leaders(AskAdvertisers, Counted)).values()
             snapshots, parts = [reply.snapshot for reply in replies], [reply.found for reply in replies]
             top = await node.workers.read(lane, top_of, question, parts)
-        job = render_in_pieces, question, top, snapshots, csv, sums + [part.types for part in parts if part.types]
-        return cast(list[bytes], await node.workers.read(lane, *job))
+            details = Details([part.types for part in parts if part.types])
+        return cast(
+            list[bytes], await node.workers.read(lane, render_in_pieces, question, top, snapshots, csv, details)
+        )
+
+    async def _details(self, plans: dict[int, Plan], top: bytes) -> Details:
+        question, parts = self._question, list[Found]()
+        rows = await self._node.workers.read("breakdown", count_listed, question, top)
+        if question.edges or self._has_types:
+            self.progress = Progress(self.progress.number + 1)
+            by_cell = Pass(most_bytes=limits.ANSWER_BYTES, cells_of=top)
+            parts += await self._pass(plans, by_cell if question.edges else Pass(types_of=top))
+        types, schedules = [part.types for part in parts if part.types], [plan.schedule for plan in plans.values()]
+        users = await self._users(plans, top, rows + 1) if question.counts_users else None
+        if question.edges:
+            summed = await self._node.workers.read("breakdown", summed_by_window, schedules, question.edges)
+            return Details(types, [part.rows or b"" for part in parts], summed, users)
+        sums = [rows for schedule in schedules for rows in empty_sums(schedule, question.start, question.end)]
+        return Details(sums + types, users=users)
+
+    async def _users(self, plans: dict[int, Plan], top: bytes, width: int) -> Integers:
+        async with counting_users(self._node, width * max(1, len(self._question.edges) - 1), width) as reach:
+
+            async def run(partition: int, task: Task) -> None:
+                low = reach.low
+                while low < reach.until:
+                    wanted = Pass(cells_of=top, users=(low, reach.until))
+                    found = await self._runner.run(partition, replace(task, wanted=wanted))
+                    await reach.add(found.users)
+                    low = found.users_until
+
+            while reach.low < reach.until:
+                self.progress = Progress(self.progress.number + 1)
+                await self._run_tasks(self._tasks(plans, Pass()), run, LATER_TASKS_AT_ONCE)
+                await reach.end_pass()
+            return reach.users
 
     async def _ask_leaders(self, ask: Callable[[int, Question], Struct], reply_type: type[T]) -> dict[int, T]:
         question, count = self._question, self._node.view.settings.partitions
@@ -90,28 +129,42 @@ class Breakdown:
             search, self.progress = outcome, Progress(self.progress.number + 1, 0, self.progress.total)
 
     async def _pass(self, plans: dict[int, Plan], wanted: Pass) -> Sequence[Found]:
-        """Partitions take turns, so that the nodes of all of them are at work."""
-        self.progress.total = sum(len(plan.tasks) for plan in plans.values())
-        rounds = zip_longest(*(plan.tasks for plan in plans.values()))
-        waiting = ((number, each) for tasks in rounds for number, each in zip(plans, tasks, strict=True) if each)
         held: list[Found] = []
-        adding = asyncio.Lock()
+        waiting, adding = self._tasks(plans, wanted), asyncio.Lock()
 
+        async def run(partition: int, task: Task) -> None:
+            found = await self._runner.run(partition, task)
+            async with adding:
+                held.append(found)
+                if len(held) > HELD_RESULTS or sum(each.size for each in held[1:]) > max(HELD_BYTES, held[0].size):
+                    held[:] = [await self._node.workers.read("breakdown", combine, task.question, wanted, held)]
+            self._has_types |= bool(found.types)
+            if found.rows is None and found.sketch is None:
+                waiting.close()  # The pass wanted too many keys, and will be repeated for fewer.
+
+        await self._run_tasks(waiting, run, TASKS_AT_ONCE if wanted.buckets is None else LATER_TASKS_AT_ONCE)
+        return held
+
+    def _tasks(self, plans: dict[int, Plan], wanted: Pass) -> Generator[tuple[int, Task], None, None]:
+        """Each with its partition. Those take turns, so that the nodes of all of them are at work."""
+        self.progress.total = sum(len(plan.tasks) for plan in plans.values())
+        for ranges in zip_longest(*(plan.tasks for plan in plans.values())):
+            for (number, plan), minutes in zip(plans.items(), ranges, strict=True):
+                if minutes:
+                    question, schedule = (
+                        replace(self._question, start=minutes[0], end=minutes[1]),
+                        between(plan.schedule, *minutes),
+                    )
+                    yield number, Task(question, wanted, plan.settings, schedule, plan.through, client=self._client)
+
+    async def _run_tasks(
+        self, waiting: Iterator[tuple[int, Task]], run: Callable[[int, Task], Awaitable[None]], at_once: int
+    ) -> None:
         async def work() -> None:
-            for number, (start, end) in waiting:
-                plan, question = plans[number], replace(self._question, start=start, end=end)
-                task = Task(question, wanted, plan.settings, between(plan.schedule, start, end), plan.through)
-                found = await self._runner.run(number, replace(task, client=self._client))
-                async with adding:
-                    held.append(found)
-                    if len(held) > HELD_RESULTS or sum(each.size for each in held[1:]) > max(HELD_BYTES, held[0].size):
-                        held[:] = [await self._node.workers.read("breakdown", combine, question, wanted, held)]
+            for partition, task in waiting:
+                await run(partition, task)
                 self.progress.done += 1
-                self._has_types |= bool(found.types)
-                if found.rows is None and found.sketch is None:
-                    waiting.close()  # The pass wanted too many keys, and will be repeated for fewer.
 
         async with task_group() as group:
-            for _ in range(TASKS_AT_ONCE if wanted.buckets is None else LATER_TASKS_AT_ONCE):
+            for _ in range(at_once):
                 group.create_task(work())
-        return held

@@ -120,6 +120,10 @@ class Table:
         cells = self._cells(keys) + kinds
         np.add.at(self._counts.reshape(-1), cells, amounts)
 
+    @property
+    def keys(self) -> int:
+        return self._keys
+
     def exceeds(self, most_bytes: int) -> bool:
         if self._key_bytes + ROW_BYTES * self._keys > most_bytes:
             self._key_bytes = len(self._coder.values()[2])
@@ -164,6 +168,11 @@ class Groups:
         self._sketch: Integers | None = None
         self._row_bytes = 0
         self.types: list[bytes] = []
+
+    @property
+    def keys(self) -> int:
+        """How many it holds."""
+        return self._table.keys if self._table else 0
 
     @property
     def overflowed(self) -> bool:

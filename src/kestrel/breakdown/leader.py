@@ -2,10 +2,12 @@
 
 import asyncio
 from itertools import pairwise
+from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 
+from kestrel import levels, limits
 from kestrel.breakdown.from_counts import Subtotal, add_up, largest, most_events
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
@@ -17,6 +19,7 @@ from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.overall.messages import RankAdvertisers, Ranked
 from kestrel.serving.stream import first_minute
+from kestrel.serving.views import stretches
 from kestrel.serving.windows import check_kept, check_raw
 from kestrel.settings import Settings
 from kestrel.slowpath.patience import await_deferred
@@ -45,6 +48,8 @@ class Plan(Struct, frozen=True):
     schedule: list[tuple[int, Epoch]]
     through: int
     tasks: list[Range]
+    viewed: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
+    """The fields of all its views."""
 
 
 @topic(0xAA744103)
@@ -76,15 +81,19 @@ async def plan(node: Host, request: AskPlan) -> Plan:
     whole = end <= timeline.exact_until or not partition.state.unarchived_events
     snapshot = _snapshot(timeline, question, timeline.as_of if whole else timeline.archived_time)
     schedule = between(timeline.schedule, start, end)
-    return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks_of(timeline, start, end))
+    tasks = tasks_of(timeline, start, end, question.counts_users)
+    viewed = tuple({field for each in stretches(timeline) for field in each.fields})
+    return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks, viewed)
 
 
-def tasks_of(timeline: Timeline, start: int, end: int) -> list[Range]:
+def tasks_of(timeline: Timeline, start: int, end: int, counts_users: bool = False) -> list[Range]:
+    """One that finds too many users has to be repeated for the rest, so those get fewer records."""
     if start >= end or not len(extents := extents_in(timeline, start, end)):
         return []
     minutes, totals = records_until(extents, 0, timeline.archived)
     before, until = np.interp((start, end), minutes, totals).tolist()
-    records = np.arange(before + TASK_RECORDS, until, TASK_RECORDS)
+    size = min(TASK_RECORDS, limits.USERS_IN_TASK * 3 // 4) if counts_users else TASK_RECORDS
+    records = np.arange(before + size, until, size)
     return list(
         pairwise(sorted({start, end, *np.interp(records, totals, minutes).clip(start, end).astype(int).tolist()}))
     )

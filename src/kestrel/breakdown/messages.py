@@ -1,14 +1,18 @@
 """What a breakdown's gateway, the leaders and the workers tell each other."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.counting.epoch import Epoch
+from kestrel.serving.where import Where
 from kestrel.settings import Settings
 from kestrel.timeline.files import FileRef
 from kestrel.topics import topic
 
 FIELDS = ("advertiser", "campaign", "publisher", "server", "ip", "user", "user_agent")
+"""Any other needs level 7."""
 
 
 class Question(Struct, frozen=True):
@@ -18,6 +22,11 @@ class Question(Struct, frozen=True):
     top: int = 100
     advertiser: str | None = None
     campaign: str | None = None
+    where: Annotated[Where, levels.Since(7)] = ()
+    """Its names are canonical. Those of `by` are as they were written."""
+    edges: Annotated[tuple[int, ...], levels.Since(7)] = ()
+    """Those of the windows, if it has a step."""
+    counts_users: Annotated[bool, levels.Since(7)] = False
 
 
 class Pass(Struct, frozen=True):
@@ -28,6 +37,10 @@ class Pass(Struct, frozen=True):
     most_bytes: int = limits.BREAKDOWN_FIRST_BYTES
     types_of: bytes | None = None
     """The rows that the answer lists. If it has these, the pass only finds `Found.types`."""
+    cells_of: Annotated[bytes | None, levels.Since(7)] = None
+    """The same rows. If it has these, the pass finds rows and types whose keys are cells, or else `users`."""
+    users: Annotated[tuple[int, int] | None, levels.Since(7)] = None
+    """The slices whose users are wanted."""
 
 
 class Found(Struct, frozen=True):
@@ -41,6 +54,9 @@ class Found(Struct, frozen=True):
     """The size of a row, on average, where there were too many."""
     types: bytes | None = None
     """Set if there are added or summed types. See `types.py`."""
+    users: Annotated[bytes, levels.Since(7)] = b""
+    users_until: Annotated[int, levels.Since(7)] = 0
+    """It has the pairs of the wanted slices before this one. See `users.py`."""
 
     @property
     def size(self) -> int:

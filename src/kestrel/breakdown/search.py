@@ -36,7 +36,8 @@ class Search(Struct, frozen=True):
 
 
 def combine(store: FileStore, question: Question, wanted: Pass, parts: Sequence[Found]) -> Found:
-    groups = Groups(len(question.by), Pass(wanted.buckets, limits.BREAKDOWN_BYTES))
+    most_bytes = limits.BREAKDOWN_BYTES if wanted.cells_of is None else wanted.most_bytes
+    groups = Groups(len(question.by), Pass(wanted.buckets, most_bytes))
     for part in parts:
         groups.add(part)
     return groups.result()

@@ -4,6 +4,7 @@ While the top is searched for, events of added types count as impressions, so th
 types' own rows are kept apart, each under its space's prefix and its key, and they put that right in the answer.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
 from copy import copy
@@ -22,27 +23,38 @@ from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Part, Space, s
 from kestrel.counting.tallies import Kinds, Tallies
 from kestrel.counting.text import Mask, Text
 from kestrel.settings import END_OF_TIME
+from kestrel.storage.store import FileStore
 
 NO_ROWS = added([]).pack()
 _UNLISTED = b"\xfe"
 """Stands for all the keys that the answer leaves out. UTF-8 never holds this byte."""
 
 
-class TypeSums:
-    """Adds up judged records by type, for the keys that an answer lists."""
+class Listed:
+    """The keys that an answer lists."""
 
-    def __init__(self, by: Sequence[str], listed: Rows, schedule: Schedule) -> None:
-        self._by, self._listed = by, listed.keys
-        self._keys = Text.from_arrow(pa.concat_arrays([listed.keys, pa.array([_UNLISTED])]))
+    def __init__(self, listed: Rows) -> None:
+        self._listed, self._keys = listed.keys, Text.from_arrow(pa.concat_arrays([listed.keys, pa.array([_UNLISTED])]))
+
+    def keys_of(self, fields: Sequence[Text], records: int) -> Text:
+        """All others become one."""
+        if not fields:
+            return self._keys.take(np.full(records, len(self._listed), np.int32))
+        keys = joined_fields(fields).to_arrow().view(pa.binary()).fill_null(b"")
+        return self._keys.take(pc.index_in(keys, self._listed).fill_null(len(self._listed)).to_numpy())
+
+
+class TypeSums:
+    """Adds up judged records by type and key."""
+
+    def __init__(self, schedule: Schedule) -> None:
         self._schedule = [
             (start, Epoch(0, sums=piece.sums)) for start, _, piece in piece_ranges(schedule, 0, END_OF_TIME)
         ]
         self._parts: list[Rows] = []
 
-    def add(self, events: Columns, kinds: Kinds, where: Mask) -> None:
+    def add(self, events: Columns, key: Text, kinds: Kinds, where: Mask) -> None:
         """A record's key takes the place of its advertiser, so that the tallies put each space's prefix before it."""
-        keys = joined_fields([*map(events.text, self._by)]).to_arrow().view(pa.binary()).fill_null(b"")
-        key = self._keys.take(pc.index_in(keys, self._listed).fill_null(len(self._listed)).to_numpy())
         renamed, tallies = copy(events), Tallies()
         renamed.text = lambda name: key if name in ("advertiser", "campaign") else events.text(name)
         Counter().measure(tallies, renamed, self._schedule, kinds, where)
@@ -58,6 +70,16 @@ def empty_sums(schedule: Schedule, start: int, end: int) -> list[bytes]:
     names = sorted({name for _, _, piece in piece_ranges(schedule, start, end) for name in piece.sums})
     keys = pa.array([Space("", name, Part.SUMMED).prefix + _UNLISTED for name in names], pa.binary())
     return [Rows(keys, np.zeros((len(keys), len(COUNT_NAMES)), np.int64)).pack()] if names else []
+
+
+def summed_by_window(store: FileStore, schedules: Sequence[Schedule], edges: Sequence[int]) -> dict[int, set[str]]:
+    """The types that any minute of each window sums, in any partition."""
+    summed: dict[int, set[str]] = defaultdict(set)
+    for schedule in schedules:
+        for start, end, piece in piece_ranges(schedule, edges[0], edges[-1]):
+            for number in range(bisect_right(edges, start) - 1, bisect_left(edges, end)) if piece.sums else ():
+                summed[number].update(piece.sums)
+    return dict(summed)
 
 
 def by_advertiser(table: pa.Table) -> Rows:
@@ -86,8 +108,13 @@ def for_ranking(rows: Rows) -> Rows:
     )
 
 
+def summed_in(types: Rows) -> set[str]:
+    spaces = {split_space(key)[0] for key in types.keys.to_pylist()}
+    return {space.type for space in spaces if space.part == Part.SUMMED}
+
+
 def with_types(listed: Rows, other: Sequence[int], types: Rows) -> list[Tally]:
-    """For each listed key, and last for all the others."""
+    """For each listed key, and last for all the others. They still need `Tally.summing`."""
     keys = [*listed.keys.to_pylist(), _UNLISTED]
     basic = dict(zip(keys, np.array([*listed.counts, other]), strict=True))
     rows: dict[Space, dict[bytes, np.ndarray]] = defaultdict(dict, {CAMPAIGNS: basic})
@@ -97,5 +124,4 @@ def with_types(listed: Rows, other: Sequence[int], types: Rows) -> list[Tally]:
         if space.event_measures:
             basic[key][::2] -= measures[:2]
     tallies = tallies_of({space: {key: row.tolist() for key, row in own.items()} for space, own in rows.items()})
-    summed = {space.type for space in rows if space.part == Part.SUMMED}
-    return [tally.summing(summed) for tally in tallies.values()]
+    return [*tallies.values()]

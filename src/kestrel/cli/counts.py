@@ -1,11 +1,13 @@
-"""Show an advertiser's counts, or follow them live. The table leaves out empty windows.
+"""Show an advertiser's counts or the whole network's, or follow them live. The table leaves out empty windows.
 
 examples:
   kestrel counts acme --dir data
   kestrel counts acme --from 7d --step day --tz America/New_York --json
   kestrel counts acme --step total --top 20
   kestrel counts acme --view geo --step total
+  kestrel counts acme --view geo --where country=DE
   kestrel counts acme --follow
+  kestrel counts --all --from 1d --step hour --top 0
 """
 
 import argparse
@@ -16,7 +18,7 @@ import msgspec
 from kestrel.cli import options
 from kestrel.cli.output import note, print_json, print_table, say
 from kestrel.cli.types import describe_types
-from kestrel.client import Client, Counts
+from kestrel.client import Client, Counts, Reader
 from kestrel.client.answers import Window
 from kestrel.counting.figures import Tally
 from kestrel.errors import Invalid
@@ -25,7 +27,8 @@ from kestrel.settings import MINUTE_MS
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("advertiser")
+    parser.add_argument("advertiser", nargs="?")
+    parser.add_argument("--all", action="store_true", help="the whole network, by advertiser (default: --top 100)")
     options.add_range(parser, default_start="1h")
     options.add_rollup(parser)
     parser.add_argument(
@@ -34,17 +37,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--offset", type=int, metavar="N", help="with --top: pass over the first N")
     parser.add_argument("--search", metavar="TEXT", help="with --top: only campaigns whose names hold this")
     parser.add_argument("--view", metavar="NAME", help="count by this view's fields, in place of campaigns")
+    options.add_where(parser, "with --view: only the rows that match")
     parser.add_argument("--follow", action="store_true", help="keep printing minutes as they change")
     options.add_cluster(parser)
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.all == (args.advertiser is not None):
+        raise Invalid("name one advertiser, or else give --all")
     start, end = (minute * MINUTE_MS for minute in options.range_of(args, args.tz))
     with Client(options.access(args)) as client:
+        reader = client.network_reader() if args.all else client.reader(args.advertiser)
         if args.follow:
-            _follow(client, args, start)
-        answer = client.counts(
-            args.advertiser,
+            _follow(reader, args, start)
+        answer = reader.counts(
             start,
             end,
             campaign=args.campaign,
@@ -54,6 +60,7 @@ def run(args: argparse.Namespace) -> int:
             offset=args.offset,
             search=args.search,
             view=args.view,
+            where=options.where_of(args),
         )
     if args.json:
         print_json(answer)
@@ -65,7 +72,7 @@ def run(args: argparse.Namespace) -> int:
 def _tallies(window: Window, width: int = 1) -> list[tuple[list[str], Any]]:
     """Each with its campaign, or with the `width` values of its key."""
     named: list[tuple[list[str], Any]] = [
-        ([name], tally) for name, tally in sorted(window.get("campaigns", {}).items())
+        ([name], tally) for name, tally in sorted((window.get("campaigns") or window.get("advertisers", {})).items())
     ]
     named += [([value or "(none)" for value in row["key"]], row) for row in window.get("rows", ())]
     other = window.get("other")
@@ -77,7 +84,7 @@ def _total(windows: list[Window]) -> Tally:
 
 
 def _print_counts(answer: Counts) -> None:
-    fields = answer.get("fields", ["campaign"])
+    fields = answer.get("fields", ["campaign" if "advertiser" in answer else "advertiser"])
     table = Table().with_types(found for window in answer["windows"] for found in types_in(window))
 
     def cells(tally: Any) -> list[object]:
@@ -96,7 +103,8 @@ def _print_counts(answer: Counts) -> None:
         say(f"No advertiser named {answer['advertiser']!r} has rates or counts. Give one name, exactly as it was sent.")
     else:
         windows = answer["windows"]
-        say(f"No events for {answer['advertiser']} from {windows[0]['start']} to {windows[-1]['end']}.")
+        whose = answer.get("advertiser", "any advertiser")
+        say(f"No events for {whose} from {windows[0]['start']} to {windows[-1]['end']}.")
     _note_incomplete(answer)
     say(f"{'STALE: only as' if answer['stale'] else 'As'} of {answer['as_of']}; exact until {answer['exact_until']}.")
 
@@ -106,12 +114,12 @@ def _note_incomplete(answer: Counts) -> None:
         say(f"INCOMPLETE: records were lost, so counts from {lost[0]['start']} to {lost[-1]['end']} may be too low.")
 
 
-def _follow(client: Client, args: argparse.Namespace, start: int) -> None:
+def _follow(reader: Reader, args: argparse.Namespace, start: int) -> None:
     if args.step != "minute" or args.end or args.offset or args.search:
         raise Invalid("--follow shows minutes without end; leave out --step and --to, and any --offset or --search")
     was_stale = False
     # The text shows only totals, which `top=0` gives for an advertiser of any size.
-    for message in client.reader(args.advertiser).stream(start, args.campaign, args.top if args.json else 0, args.view):
+    for message in reader.stream(start, args.campaign, args.top if args.json else 0, args.view, options.where_of(args)):
         if args.json:
             print_json(message, one_line=True)
             continue

@@ -52,6 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--format", choices=WRITERS, help="default: from the file's name, or csv")
     parser.add_argument("--json", dest="format", action="store_const", const="json", help="the same as --format json")
     parser.add_argument("--view", metavar="NAME", help="a row for each key of this view, in place of each campaign")
+    options.add_where(parser, "with --view: only the keys that match")
     parser.add_argument("--bom", action="store_true", help="begin CSV with a byte-order mark, which Excel needs")
     parser.add_argument("--skip-empty", action="store_true", help="leave out windows without events")
     add = parser.add_argument_group("following changes").add_argument
@@ -151,7 +152,8 @@ async def _export_range(args: argparse.Namespace) -> None:
     start, end = options.range_of(args, args.tz)
 
     async def fill(table: _Table, progress: Progress) -> bool:
-        pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty, args.view)
+        narrowing = args.view, options.where_of(args)
+        pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty, *narrowing)
         done, stale = 0, False
         async with aclosing(pages.of(advertisers)) as answers:
             async for answer in answers:
@@ -179,7 +181,7 @@ async def _export_changes(args: argparse.Namespace) -> None:
     """The state moves on only once the file is durable, so a crash repeats changes and never skips one."""
     if args.advertisers or args.end or args.campaign or args.skip_empty or args.tz != "UTC":
         raise Invalid("--changes has every window, in UTC; leave out advertisers, --to, --campaign, --skip-empty, --tz")
-    if args.view:
+    if args.view or args.where:
         raise Invalid("--changes has the campaigns' counts, and no views; export a view with --from and --to")
     after, start = _read_state(args.state), options.minute_of(args.start or "0", "--from") * MINUTE_MS
     if args.output and (Path(args.output).is_file() or Path(args.output).resolve() == args.state.resolve()):

@@ -51,6 +51,21 @@ def add_rollup(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tz", default="UTC", help="the IANA zone of dates, hours, days and months (default: UTC)")
 
 
+def add_where(parser: argparse.ArgumentParser, subject: str) -> None:
+    about = "Repeat it for more fields, or for other values of one. An empty value matches null."
+    parser.add_argument("--where", action="append", metavar="FIELD=VALUE", help=f"{subject}. {about}")
+
+
+def where_of(args: argparse.Namespace) -> dict[str, list[str]]:
+    where: dict[str, list[str]] = {}
+    for text in args.where or ():
+        field, equals, value = text.partition("=")
+        if not (field and equals):
+            raise Invalid(f"--where {text!r} is not FIELD=VALUE; write it like country=DE")
+        where.setdefault(field, []).append(value)
+    return where
+
+
 def add_output(parser: argparse.ArgumentParser) -> None:
     """`output` is None for standard output."""
     parser.add_argument(

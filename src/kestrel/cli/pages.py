@@ -7,6 +7,7 @@ from itertools import combinations, pairwise
 from typing import NamedTuple
 
 from kestrel.client import AsyncClient, Counts
+from kestrel.client.answers import Where
 from kestrel.errors import Conflict, Invalid
 from kestrel.serving import calendar
 from kestrel.serving.table import has_events
@@ -54,9 +55,10 @@ class Pages:
         zone: str,
         skip_empty: bool,
         view: str | None = None,
+        where: Where | None = None,
     ) -> None:
         self._client, self._campaign, self._step, self._zone = client, campaign, step, zone
-        self._start, self._end, self._view = start, end, view
+        self._start, self._end, self._view, self._where = start, end, view, where
         self._spans = list(pairwise([start, *_cuts(start, end, step, zone), end]))
         self._trim = skip_empty and step == "minute" and end - start <= MINUTES_IN_PAGE * 60
         self._fetching: deque[Page] = deque()
@@ -132,7 +134,14 @@ class Pages:
     async def _counts(self, advertiser: str, start: int, end: int, step: str, top: int | None = None) -> Counts:
         span = start * MINUTE_MS, end * MINUTE_MS
         answer = await self._client.counts(
-            advertiser, *span, campaign=self._campaign, step=step, tz=self._zone, view=self._view, top=top
+            advertiser,
+            *span,
+            campaign=self._campaign,
+            step=step,
+            tz=self._zone,
+            view=self._view,
+            where=self._where,
+            top=top,
         )
         shown = self._epochs[answer.get("replayed_through", 0)]
         shown.update(epoch for window in answer["windows"] for epoch in window.get("epochs") or [window["epoch"]])

@@ -1,13 +1,15 @@
 """The shapes of answers. They are the API's JSON, as plain dictionaries."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
-from typing import NotRequired, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 from kestrel.errors import Invalid
 
 Time = datetime | int | str
 """A datetime with a zone, epoch milliseconds, or RFC 3339."""
+Where = Mapping[str, str | int | Sequence[str | int | None] | None]
+"""Each field with the value that it must have, or with several alternatives. None matches null."""
 
 
 class TypeTally(TypedDict):
@@ -34,13 +36,16 @@ class Window(TypedDict):
     end: str
     kind: str
     closed: bool
-    version: int
+    version: Any
+    """An integer, or for the whole network its digits."""
     epoch: int
     epochs: NotRequired[list[int]]
     cause: NotRequired[str]
     through: NotRequired[int]
     incomplete: NotRequired[bool]
     campaigns: dict[str, Tally]
+    advertisers: NotRequired[dict[str, Tally]]
+    """For the whole network, it takes the place of `campaigns`."""
     rows: NotRequired[list[ViewRow]]
     """With `view`, it takes the place of `campaigns`."""
     overflow: NotRequired[bool]
@@ -53,7 +58,8 @@ class Counts(TypedDict):
     as_of: str
     age_ms: int | None
     stale: bool
-    cursor: int
+    cursor: Any
+    """An integer, or for the whole network opaque text."""
     exact_until: str
     floor: NotRequired[str]
     raw_floor: NotRequired[str]
@@ -91,12 +97,17 @@ class CountsOptions(TypedDict, total=False):
     offset: int | None
     search: str | None
     view: str | None
+    where: Where | None
 
 
 class BreakdownOptions(TypedDict, total=False):
     advertiser: str | None
     campaign: str | None
     top: int | None
+    where: Where | None
+    step: str | None
+    tz: str | None
+    distinct: str | None
     on_progress: Callable[[int, int, int], None]
     """Called twice a second with the pass, its finished tasks and all its tasks."""
 
@@ -118,6 +129,16 @@ class Rates(Prices):
 
 Period = tuple[Time, Time] | str
 """From and to, or a month such as "2027-01" in the advertiser's zone."""
+
+
+def where_texts(where: Where | None) -> list[str] | None:
+    texts = []
+    for field, given in (where or {}).items():
+        values = [given] if given is None or isinstance(given, str | int) else given
+        if ":" in field or not values:
+            raise Invalid(f"where needs a field without a colon, and at least one value, not {field!r}: {given!r}")
+        texts += [f"{field}:{'' if value is None else value}" for value in values]
+    return texts or None
 
 
 def time_text(time: Time) -> str:

@@ -9,11 +9,21 @@ from typing import Any, Self, Unpack, cast
 import msgspec
 
 from kestrel.client.access import Access
-from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time, time_text
+from kestrel.client.answers import (
+    BreakdownOptions,
+    Changes,
+    Counts,
+    CountsOptions,
+    Period,
+    Rates,
+    Time,
+    time_text,
+    where_texts,
+)
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Delivery, Event, Parcel, encode_event, refuse_bytes
 from kestrel.client.errors import Undelivered, error_for
-from kestrel.client.reader import AsyncReader
+from kestrel.client.reader import AsyncNetworkReader, AsyncReader
 from kestrel.client.receipts import Receipts, is_saved
 from kestrel.client.sender import AsyncSender, SenderOptions
 from kestrel.client.transport import ANSWER_S, Query, Request, Transport, segment
@@ -103,6 +113,13 @@ class AsyncClient:
     def reader(self, advertiser: str, cursor: int | None = None) -> AsyncReader:
         return AsyncReader(self.transport, self.timeout, advertiser, cursor)
 
+    async def network_counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
+        """`counts` of all advertisers together. Its windows have `advertisers` and `other`."""
+        return await self.network_reader().counts(start, end, **options)
+
+    def network_reader(self, cursor: str | int | None = None) -> AsyncNetworkReader:
+        return AsyncNetworkReader(self.transport, self.timeout, cursor)
+
     async def changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Changes:
         """One answer of the feed of exact windows: what follows the cursor `after`, or else begins at `start`."""
         query = {"after": after, "from": None if after else time_text(start), "step": step}
@@ -123,7 +140,8 @@ class AsyncClient:
     ) -> dict[str, Any]:
         """Counts by some fields, most events first. It waits for as long as the cluster is reading."""
         query = {"by": by if isinstance(by, str) else ",".join(by), "from": time_text(start), "to": time_text(end)}
-        only = {"advertiser": options.get("advertiser"), "campaign": options.get("campaign"), "top": options.get("top")}
+        only: dict[str, Any] = {name: value for name, value in options.items() if name != "on_progress"}
+        only["where"] = where_texts(options.get("where"))
         request = Request("GET", "/v1/breakdown", {**query, **only, "progress": "true"})
         backoff = Backoff(self.timeout)
         while True:

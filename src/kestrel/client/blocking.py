@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar, Unpack
 from weakref import WeakSet
 
 from kestrel.client.access import Access
-from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time
+from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time, Where
 from kestrel.client.asynchronous import TIMEOUT_S, AsyncClient
 from kestrel.client.delivery import Delivery, Event, encode_event
 from kestrel.client.deputy import Deputy
@@ -148,16 +148,22 @@ class Reader:
         self._thread = thread
 
     @property
-    def cursor(self) -> int | None:
+    def cursor(self) -> Any:
+        """An integer, or for the whole network text. None before the first answer."""
         return self._inner.cursor
 
     def counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
         return self._thread.run(self._inner.counts(start, end, **options))
 
     def stream(
-        self, start: Time | None = None, campaign: str | None = None, top: int | None = None, view: str | None = None
+        self,
+        start: Time | None = None,
+        campaign: str | None = None,
+        top: int | None = None,
+        view: str | None = None,
+        where: Where | None = None,
     ) -> Generator[Counts]:
-        return self._thread.iterate(self._inner.stream(start, campaign, top, view))
+        return self._thread.iterate(self._inner.stream(start, campaign, top, view, where))
 
 
 class Client:
@@ -221,6 +227,12 @@ class Client:
 
     def reader(self, advertiser: str, cursor: int | None = None) -> Reader:
         return Reader(self._inner.reader(advertiser, cursor), self._thread)
+
+    def network_counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
+        return self._thread.run(self._inner.network_counts(start, end, **options))
+
+    def network_reader(self, cursor: str | int | None = None) -> Reader:
+        return Reader(self._inner.network_reader(cursor), self._thread)
 
     def changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Changes:
         return self._thread.run(self._inner.changes(after, start, step))

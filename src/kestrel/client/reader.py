@@ -1,18 +1,20 @@
-"""Reads one advertiser's counts, and never goes back in time."""
+"""Reads one advertiser's counts or the whole network's, and never goes back in time."""
 
 import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
+from itertools import zip_longest
 from typing import Any, Unpack
 
 import msgspec
 
-from kestrel.client.answers import Counts, CountsOptions, Time, time_text
+from kestrel.client.answers import Counts, CountsOptions, Time, Where, time_text, where_texts
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.transport import ANSWER_S, Request, Transport
+from kestrel.cursors import join_positions, positions_in
 from kestrel.errors import Expired, Invalid, Overloaded, Unavailable, Unconfirmed
 from kestrel.http.preconditions import Stalls
 from kestrel.limits import STALE_AFTER_MS, WINDOWS_IN_ANSWER
@@ -81,7 +83,7 @@ class AsyncReader:
     Store `cursor` and pass it to a later reader to keep that promise across a restart.
     """
 
-    def __init__(self, transport: Transport, timeout: float, advertiser: str, cursor: int | None = None) -> None:
+    def __init__(self, transport: Transport, timeout: float, advertiser: str, cursor: Any = None) -> None:
         self._transport = transport
         self._timeout = timeout
         self.advertiser = advertiser
@@ -93,7 +95,8 @@ class AsyncReader:
         span = {"from": time_text(start), "to": time_text(end)}
 
         async def ask() -> Any:
-            query: dict[str, Any] = {"advertiser": self.advertiser, **span, **options, "after": self.cursor}
+            query: dict[str, Any] = {**self._subject(), **span, **options, "after": self.cursor}
+            query["where"] = where_texts(options.get("where"))
             return (await self._transport.call(Request("GET", "/v1/counts", query), self._timeout)).json()
 
         answer = await ask()
@@ -101,13 +104,19 @@ class AsyncReader:
             return self._seen(await ask() if self._is_behind(answer) else answer)
 
     async def stream(
-        self, start: Time | None = None, campaign: str | None = None, top: int | None = None, view: str | None = None
+        self,
+        start: Time | None = None,
+        campaign: str | None = None,
+        top: int | None = None,
+        view: str | None = None,
+        where: Where | None = None,
     ) -> AsyncGenerator[Counts]:
         """The minutes from `start` (by default the last hour), then those that change, without end.
 
         It reconnects through any gateway. While it can't, it yields messages that are stale and hold no windows.
         """
-        query = {"advertiser": self.advertiser, "campaign": campaign, "top": top, "view": view, "advice": "true"}
+        narrowing = {"campaign": campaign, "top": top, "view": view, "where": where_texts(where)}
+        query: dict[str, Any] = {**self._subject(), **narrowing, "advice": "true"}
         first = None if start is None else time_text(start)
         last: Counts | None = None
         heard_at, seeks_floor = 0.0, False
@@ -185,8 +194,11 @@ class AsyncReader:
         finally:
             self._turn.release()
 
+    def _subject(self) -> dict[str, str]:
+        return {"advertiser": self.advertiser}
+
     def _is_behind(self, answer: Counts) -> bool:
-        return answer["cursor"] < (self.cursor or 0)
+        return bool(answer["cursor"] < (self.cursor or 0))
 
     async def _messages(self, request: Request) -> AsyncGenerator[Any]:
         is_error = False
@@ -203,4 +215,25 @@ class AsyncReader:
 
     def _seen(self, answer: Counts) -> Counts:
         self.cursor = max(self.cursor or 0, answer["cursor"])
+        return answer
+
+
+class AsyncNetworkReader(AsyncReader):
+    """Reads all advertisers together. Its cursor is text."""
+
+    def __init__(self, transport: Transport, timeout: float, cursor: str | int | None = None) -> None:
+        super().__init__(transport, timeout, "", cursor)
+
+    def _subject(self) -> dict[str, str]:
+        return {"all": "true"}
+
+    def _pairs(self, answer: Counts) -> list[tuple[int, int]]:
+        """For each partition, the answer's position and the reader's."""
+        return [*zip_longest(positions_in(answer["cursor"]), positions_in(str(self.cursor or 0)), fillvalue=0)]
+
+    def _is_behind(self, answer: Counts) -> bool:
+        return any(shown < seen for shown, seen in self._pairs(answer))
+
+    def _seen(self, answer: Counts) -> Counts:
+        self.cursor = join_positions(map(max, self._pairs(answer)))
         return answer

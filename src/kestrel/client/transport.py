@@ -37,7 +37,7 @@ STUCK_S = 1.0
 IDLE_S = 60.0
 """So they do at first, and after this long without an answer. A cluster that was stopped meanwhile waits for that."""
 
-Query = Mapping[str, str | int | None]
+Query = Mapping[str, str | int | list[str] | None]
 
 
 def segment(name: str) -> str:
@@ -210,7 +210,7 @@ class Transport:
 
         gateway = self.gateways.choose()
         given = {"cluster": self.cluster if request.path == "/v1/events" else None, **(request.query or {})}
-        query = urlencode({key: value for key, value in given.items() if value is not None})
+        query = urlencode({key: value for key, value in given.items() if value is not None}, doseq=True)
         url = URL(f"{URL(gateway)}{request.path}" + (f"?{query}" if query else ""), encoded=True)
         began = time.monotonic()
         # aiohttp's own read timeout starts only once the body is sent, which a hung gateway never lets happen.

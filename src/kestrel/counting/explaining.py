@@ -29,6 +29,10 @@ class Explainer(Counter):
         marks: NDArray[np.uint8] = self._judge(columns, schedule, np.ascontiguousarray(where)).view(UINT8) * where
         return marks
 
+    def kinds_of(self, columns: Columns, marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        """What `classify` would have given, from the result of `explain`."""
+        return self._kinds(columns, marks.astype(BOOL))
+
     def _blocked(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
         marks, blocked = np.zeros(len(columns), UINT8), np.zeros(len(columns), BOOL)
         for rule in definition.apply_rules(columns, blocked):

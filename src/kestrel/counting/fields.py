@@ -13,6 +13,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Summed, places_of, summed_field
 from kestrel.counting.text import INT64, Mask, Text
 from kestrel.counting.types import Types
+from kestrel.limits import NAME_BYTES
 
 _COLUMNS = ("advertiser", "campaign", "publisher", "server")
 """The fields of a view that events keep apart from `extra`, besides `type`."""
@@ -45,6 +46,14 @@ class NamedFields:
         """Each record's key in a view."""
         bounds, data = _native.view_keys(*map(self._keys.__getitem__, fields))
         return Text(data, bounds, 0, 1, len(self.types.numbers))
+
+
+def further_keys(columns: Columns, names: tuple[str, ...]) -> dict[str, Text]:
+    """Fields that aren't Kestrel's own, each as a view's key would have it."""
+    bounds, data = _native.read_members(columns.text("extra"), _as_text(names), len(names))
+    texts = {name: Text(data, bounds, at, len(names), len(columns)) for at, name in enumerate(names)}
+    too_long = {name: text.lengths() > NAME_BYTES for name, text in texts.items()}
+    return {name: text.without(too_long[name]) if too_long[name].any() else text for name, text in texts.items()}
 
 
 def sum_texts(billionths: pa.Array) -> pa.Array:

@@ -62,6 +62,12 @@ class Text(NamedTuple):
         codes = np.arange(self.values, dtype=INT32) if self.codes is None else self.codes
         return self._replace(codes=np.where(absent, np.int32(-1), codes))
 
+    def lengths(self) -> NDArray[np.int32]:
+        """Of each record's value, in bytes."""
+        bounds = np.frombuffer(self.bounds, INT32)[self.first :] if self.values else np.zeros(1, INT32)
+        own = bounds[1 :: self.stride][: self.values] - bounds[:: self.stride][: self.values]
+        return own if self.codes is None else np.append(own, np.int32(0)).take(self.codes)
+
     def member(self, name: str) -> "Text":
         """Of JSON objects: the member `name`. A string is unescaped, and any other value stays JSON text."""
         bounds, data = _native.member(self, utf8(name))

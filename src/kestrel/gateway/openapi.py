@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 from kestrel import limits
 from kestrel.billing.endpoints import ARROW_STREAM
-from kestrel.breakdown.messages import FIELDS
 from kestrel.gateway.shapes import (
     AUTHOR,
     COUNT,
@@ -65,7 +64,6 @@ _STEP = choice("minute", "hour", "day", "month", "total")
 _ZONE = said(TEXT, "The IANA zone whose hours, days and months are meant. UTC by default.")
 _WHERE = said(array(TEXT), "`FIELD:VALUE`. One field's values are alternatives, and an empty value matches null.")
 _AFTER = said({"anyOf": [COUNT, TEXT]}, "A cursor. The answer is at least as new, and is given even if it is stale.")
-_FIELDS = TEXT | {"pattern": "^({0})(,({0}))*$".format("|".join(FIELDS))}
 _PATH = {"epoch": COUNT, "partition": COUNT, "advertiser": NAME}
 _DRAINING = record(node=TEXT, draining=FLAG)
 _BINARY = "application/octet-stream"
@@ -159,6 +157,7 @@ OPERATIONS = {
             "top": _TOP,
             "offset": said(_RANK, "With `top`: how many of the campaigns with the most events to pass over."),
             "view": _VIEW,
+            "where": _WHERE,
             "search": said(NAME, "With `top`: rank only the campaigns whose names hold this text, in any case."),
         },
     ),
@@ -173,6 +172,7 @@ OPERATIONS = {
             "all": _ALL,
             "delta": _DELTA,
             "view": _VIEW,
+            "where": _WHERE,
             "top": _TOP,
             "advice": said(FLAG, "The comment `: avoid` then says when other gateways are better."),
         },
@@ -197,10 +197,15 @@ OPERATIONS = {
     "GET /v1/breakdown": Operation(
         "Count events by publisher or other fields",
         ref("Breakdown"),
-        required={**_RANGE, "by": said(_FIELDS, "One or more different fields, with commas between.")},
+        required={**_RANGE, "by": said(TEXT, "Different top-level fields of events, or `rule`, with commas between.")},
         optional={
             "advertiser": NAME,
             "campaign": NAME,
+            "where": _WHERE,
+            "align": _ALIGN,
+            "step": _STEP,
+            "tz": _ZONE,
+            "distinct": said(choice("user"), "Adds `users`: how many different users the valid impressions have."),
             "top": said(COUNT | {"maximum": limits.BREAKDOWN_ROWS}, "How many rows to give. 100 by default."),
             "format": choice("json", "csv"),
             "progress": said(

@@ -76,6 +76,14 @@ _BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
 _ISSUING = _DRY_RUN | {"accept_missing": said(FLAG, "Bill although events that `of_sum` prices have no value.")}
 _HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
+_USERS = {"users": said(COUNT, "With `distinct=user`: the different users among the valid impressions.")}
+_GROUPS = {
+    "rows": said(
+        array({"allOf": [ref("Tally"), record({}, dict.fromkeys(FIELDS, nullable(TEXT)) | _USERS)]}),
+        "Most events first. Each has the fields of `by`.",
+    ),
+    "other": said(ref("Tally"), "The sum of the rows that are not listed."),
+}
 _POSITION = {"anyOf": [COUNT, TEXT]}
 _CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT), "expires": nullable(TEXT)}
 _CLIENTS = {"advertisers": said(array(NAME), "Those of an agency's token, 1,000 at most.")}
@@ -167,14 +175,14 @@ SCHEMAS: dict[str, Schema] = {
         windows=array(ref("Window")),
     ),
     "Breakdown": record(
+        optional={
+            **_GROUPS,
+            **_USERS,
+            "windows": said(array(record(_GROUPS, _USERS, start=TIME, end=TIME)), "With `step`, in place of `rows`."),
+        },
         kind=choice("provisional", "exact"),
         as_of=said(TIME, "Every event saved before this is included."),
         epochs=array(COUNT),
-        rows=said(
-            array({"allOf": [ref("Tally"), record({}, dict.fromkeys(FIELDS, nullable(TEXT)))]}),
-            "Most events first. Each has the fields of `by`.",
-        ),
-        other=said(ref("Tally"), "The sum of the rows that are not listed."),
     ),
     "Epoch": record(
         optional={

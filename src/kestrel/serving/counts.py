@@ -19,6 +19,7 @@ from kestrel.serving import calendar, held, render, source
 from kestrel.serving.host import Asker
 from kestrel.serving.render import Watermark
 from kestrel.serving.rendered import Packer, Tag, takes_gzip
+from kestrel.serving.where import Where, where_of
 from kestrel.serving.windows import Query, Top
 from kestrel.times import format_time, uptime
 from kestrel.topics import topic
@@ -79,8 +80,14 @@ class DropRest(Struct, frozen=True):
     ticket: int
 
 
-def campaign_of(request: Request) -> str | None:
-    return check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
+def narrowing_of(request: Request) -> tuple[str | None, Where]:
+    """The campaign and the filter. Beside a filter, the campaign is a part of that."""
+    campaign = check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
+    if not (where := where_of(request)):
+        return campaign, ()
+    if "view" not in request.query:
+        raise Invalid("where filters the rows of a view, so give view too; /v1/breakdown can filter by any field")
+    return None, where if campaign is None else (*where, ("campaign", (campaign,)))
 
 
 def view_of(request: Request) -> str:
@@ -113,9 +120,8 @@ def query_of(request: Request) -> Query:
         edges, steps = [start, end], (step, zone)
     else:
         edges, steps = [*_few_edges(start, end, step, rules)], None
-    return Query(
-        request.advertiser, campaign_of(request), edges, step != "minute", top_of(request), steps, view_of(request)
-    )
+    campaign, where = narrowing_of(request)
+    return Query(request.advertiser, campaign, edges, step != "minute", top_of(request), steps, view_of(request), where)
 
 
 def _tag_of(windows: bytes) -> bytes:

@@ -151,7 +151,16 @@ class DirectReads:
         start = max(first_minute(request.start, timeline.counts_floor, timeline.time), timeline.counts_floor)
         if start >= (end := timeline.settings.first_unreached(timeline.time)):
             return Chosen(())
-        query = Query(request.advertiser, request.campaign, [start, end], True, Top(request.count), view=request.view)
+        query = Query(
+            request.advertiser,
+            request.campaign,
+            [start, end],
+            True,
+            Top(request.count),
+            None,
+            request.view,
+            request.where,
+        )
         counts = await self.read(ReadCounts(query, False, partition=request.partition, at_least=request.at_least))
         rest = [self._held.take(counts.rest.ticket) for _ in range(counts.rest.pieces)] if counts.rest else []
         window = msgspec.json.decode(b"".join([counts.windows, *rest]), type=_Names)
@@ -202,7 +211,7 @@ class DirectReads:
 
 
 def _check_view(partition: Home, query: Query) -> tuple[str, ...]:
-    return check_view(partition.timeline, query.view, query.campaign, query.edges[0], query.edges[-1])
+    return check_view(partition.timeline, query.view, query.campaign, query.edges[0], query.edges[-1], query.where)
 
 
 def _cells_of(fold: Fold, query: Query, minute: int) -> dict[int, dict[Space, Cells]]:

@@ -30,7 +30,8 @@ from kestrel.serving import calendar, render, top
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Tally, with_other
 from kestrel.serving.rendered import Tag
 from kestrel.serving.table import Table
-from kestrel.serving.views import campaign_test, fields_at
+from kestrel.serving.views import fields_at, key_test
+from kestrel.serving.views import overflowed as overflow_in
 from kestrel.serving.windows import Query, Top, amended, exact_edges, labels_of, outline, visible_blocks
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -69,7 +70,7 @@ def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[Pi
     if query.steps is not None:
         step, zone = query.steps
         query = replace(query, edges=calendar.edges(query.edges[0], query.edges[-1], step, calendar.zone_named(zone)))
-    counts, marks, ranked, table = _scan(store, replace(captured, query=query))
+    counts, marks, ranked, table = _scan(store, replace(captured, query=query), bool(query.where))
     labels = map(amended, labels_of(captured.timeline, query.edges, query.rollup), chain(marks, repeat(Bucket())))
     windows, tag = zip(labels, counts, strict=True), Tag()
     if csv:
@@ -98,7 +99,8 @@ class _Scanned(NamedTuple):
     table: Table
 
 
-def _scan(store: FileStore, captured: Capture) -> _Scanned:
+def _scan(store: FileStore, captured: Capture, needs_keys: bool = False) -> _Scanned:
+    """With `needs_keys`, a minute that has overflowed is an error. Streams find that out by themselves."""
     cells = dict(captured.cells)
     for window in captured.view_windows:
         cells[window.minute] = cells.get(window.minute, {}) | window.rows()
@@ -109,6 +111,9 @@ def _scan(store: FileStore, captured: Capture) -> _Scanned:
     fields, overflowed = fields_at(timeline.schedule, query.view, query.edges[0]), np.empty(0, np.int64)
     if query.view:
         overflowed = overflowed_minutes(*history, query.advertiser, query.view, query.edges[0], exact[-1])
+    live = (minute for minute, cells in captured.cells.items() if query.view and _has_overflowed(cells, query.view))
+    if (keyless := [*overflowed.tolist(), *live]) and needs_keys:
+        raise overflow_in(query.view, min(keyless))
 
     with ExitStack() as stack:
         if query.top is None and not (query.view and query.campaign is not None):
@@ -124,8 +129,7 @@ def _scan(store: FileStore, captured: Capture) -> _Scanned:
                 totals = {space._replace(view=query.view): scan.totals()[1] for space, scan in whole.items()}
         names = {space: _names(scans[space], each) for space, each in rows.items()}
 
-    live = (minute for minute, cells in captured.cells.items() if query.view and _has_overflowed(cells, query.view))
-    overflows = {bisect_right(query.edges, minute) - 1 for minute in (*overflowed.tolist(), *live)}
+    overflows = {bisect_right(query.edges, minute) - 1 for minute in keyless}
     used = [space for space in rows | totals if len(rows.get(space, ())) or (space in totals and totals[space].any())]
     table = Table(fields).with_types((space.type, space.part != Part.COUNTED) for space in used if space.type)
     summed = partly_summed(timeline.schedule, query.edges) if query.rollup else {}
@@ -146,6 +150,7 @@ def _open(
     found = chain([Space(view)], *map(spaces_in, store.need(captured.blocks)), *captured.cells.values())
     subject = query.advertiser, None if view else query.campaign
     room = captured.most_rows
+    matches = key_test(fields_at(timeline.schedule, view, query.edges[0]), None, query.where) if query.where else None
 
     def charge(rows: int) -> None:
         nonlocal room
@@ -154,8 +159,8 @@ def _open(
 
     for space in {space for space in found if space.view == view}:
         live = {minute: cells[space] for minute, cells in captured.cells.items() if space in cells}
-        known = stack.enter_context(remembering(*subject, space)) if stack else Known()
-        scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed, names
+        known = stack.enter_context(remembering(*subject, space, query.where)) if stack else Known()
+        scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed, names, matches
         scans[space] = Scan(store, captured.blocks, timeline.schedule, *scope)
         scans[space].on_read = charge
     return scans
@@ -223,7 +228,7 @@ def _choose(query: Query, fields: tuple[str, ...], scans: dict[Space, Scan], mos
             total[basic.number([basic.prefix + keys[at][skipped:] for at in some.tolist()])] += events[space][some]
     keys, skipped = basic.keys, len(basic.prefix)
     if query.view:
-        is_wanted = campaign_test(fields, query.campaign)
+        is_wanted = key_test(fields, query.campaign)
         total = total * np.fromiter((is_wanted(key[skipped:].decode()) for key in keys), np.bool_, len(total))
     if query.top is None:
         return _Ranking({keys[at][skipped:]: 0 for at in np.flatnonzero(total).tolist()}, None, totals)

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from kestrel import levels, limits
 from kestrel.serving.render import Exact, Watermark
 from kestrel.serving.source import Read
+from kestrel.serving.where import Where
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.topics import topic
@@ -37,6 +38,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
     top: tuple[str, ...] | None = None
     view: str = ""
     """If set, it reads that view's rows in place of campaigns, and `top` holds keys as JSON."""
+    where: Annotated[Where, levels.Since(7)] = ()
 
 
 Subject = str | Selection

@@ -323,9 +323,9 @@ class _Windows:
 
     def _render(self, subject: Subject, minute: int) -> bytes:
         """A top takes more room than its size, since it takes longer: it adds up all the advertiser's campaigns."""
-        advertiser, campaign, names, view = astuple(selection_of(subject))
+        advertiser, campaign, names, view, where = astuple(selection_of(subject))
         if view:
-            text = live_rows(self._fold.counter, self._schedule, minute, advertiser, campaign, names, view)
+            text = live_rows(self._fold.counter, self._schedule, minute, advertiser, campaign, names, view, where)
             campaigns = self._fold.size(advertiser, minute, minute + 1)
             self.room -= len(text) + _VIEW_ROW_BYTES * self._rows(subject, minute) + 2 * campaigns
         elif names is None:
@@ -368,12 +368,12 @@ async def _load(node: Host, load: Load) -> Loaded:
 
 async def _scan_top(node: Host, partition: Home, subject: Subject, start: int, end: int) -> list[Exact] | None:
     """The first minutes of a view, or of a large advertiser's top."""
-    advertiser, campaign, names, view = astuple(selection_of(subject))
+    advertiser, campaign, names, view, where = astuple(selection_of(subject))
     minute_bytes = (1 + len(names or ())) * SHORTEST_ROW_BYTES
     if minute_bytes * (end - start) > STREAMED_BYTES:
         return None
     minutes = STREAMED_ROWS // VIEW_KEYS if names is None else LARGE_REPLY_BYTES // minute_bytes
     edges, chosen = [*range(start, min(end, start + minutes) + 1)], None if names is None else Top(0, names=names)
-    captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=chosen, view=view), {})
+    captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=chosen, view=view, where=where), {})
     async with node.workers.turn_in_group("scan", TOPS, advertiser):
         return await read_files(node, partition, "scan", captured.blocks, scan_exact, captured)

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response, problem
@@ -115,6 +115,7 @@ class Reads:
     async def counts(self, request: Request) -> Reply:
         if asking.is_asked_for(self._host, request):
             return await self._network_counts(request)
+        self._check_level(request)
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         answer = _Awaited()
         if (question := self.question(request, answer.delegate)) is None:
@@ -161,6 +162,7 @@ class Reads:
         given = (request.query.get("after"), request.headers.get("last-event-id") or None)
         if asking.is_asked_for(self._host, request):
             return await self._network_stream(request, NetworkStream(start, asking.cursor_in(self._host, *given)))
+        self._check_level(request)
         after = max((cursor for cursor in map(source.parse_cursor, given) if cursor is not None), default=None)
         advertiser, stream = request.advertiser, Stream(_subject(request), start, after, request.flag("delta"))
         stream.takes_advice = request.flag("advice")
@@ -211,6 +213,10 @@ class Reads:
         for channel in self._streams.values():
             channel.end_all(error)
 
+    def _check_level(self, request: Request) -> None:
+        if "where" in request.query:
+            levels.require(self._host.view.level, "where", 7)
+
     def _admit_waiting(self, now: float) -> bool:
         unfinished = sum(poll.cost for channel in self._polls.values() for poll in channel.ready)
         return self._admission.round(self.rounds.machine >= Level.READS, unfinished, now)
@@ -250,5 +256,7 @@ def _is_plain(request: Request) -> bool:
 
 
 def _subject(request: Request) -> Subject:
-    campaign, view = counts.campaign_of(request), counts.view_of(request)
-    return request.advertiser if campaign is None and not view else Selection(request.advertiser, campaign, view=view)
+    (campaign, where), view = counts.narrowing_of(request), counts.view_of(request)
+    if campaign is None and not view:
+        return request.advertiser
+    return Selection(request.advertiser, campaign, view=view, where=where)

@@ -84,6 +84,8 @@ def with_other(campaigns: bytes, other: Tally) -> bytes:
 
 NO_OTHERS = with_other(b"", Tally())
 NO_ROWS = b"[]" + NO_OTHERS
+OVERFLOWED = b'[],"overflow":true'
+"""How the text of a view's minute with too many keys begins."""
 
 
 def view_rows(rows: Mapping[str, Tally], other: Tally, overflow: bool) -> bytes:

@@ -17,8 +17,8 @@ from kestrel.http.messages import Feed, Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
 from kestrel.serving.messages import LARGE_BYTES, Subject, selection_of
-from kestrel.serving.render import EMPTY, MESSAGE_END, NO_ROWS, TYPES, Moment
-from kestrel.serving.views import check_view
+from kestrel.serving.render import EMPTY, MESSAGE_END, NO_ROWS, OVERFLOWED, TYPES, Moment
+from kestrel.serving.views import check_view, overflowed
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline.timeline import Timeline
@@ -97,7 +97,7 @@ class Stream(Feed):
         """Raises unless all its minutes can be read, and mean what they did in its earlier messages."""
         outline.check_counted(self.start, END_OF_TIME)
         if not isinstance(subject := self.subject, str):
-            fields = check_view(outline, subject.view, subject.campaign, self.start, END_OF_TIME)
+            fields = check_view(outline, subject.view, subject.campaign, self.start, END_OF_TIME, subject.where)
             if self._fields not in ((), fields):
                 raise Conflict(f"the view {subject.view!r} now counts by {', '.join(fields)}; open the stream again")
             self._fields = fields
@@ -139,13 +139,17 @@ class Stream(Feed):
             ready = {minute for minute in ready if minute >= lowest and minute not in missing}
             if not ready or not ready >= self.lacking:
                 return 0
+        chosen = selection_of(self.subject)
+        if chosen.where and (unknown := [minute for minute in ready if counts[minute].startswith(OVERFLOWED)]):
+            self.fail(overflowed(chosen.view, min(unknown)))
+            return 0
         if not self.attached:
             if not self.ready.done():
                 self.ready.set_result(None)
             return _WINDOW_BYTES * len(ready) + sum(map(len, map(counts.__getitem__, ready)))
         present = present_end(cache.mark.time)
         minutes = [minute for minute in sorted(ready) if minute < present or counts[minute] not in (EMPTY, NO_ROWS)]
-        self.owed, self.lacking, self.plain = self.owed - ready, set(), self._shown is None
+        self.owed, self.lacking, self.plain = self.owed - ready, set(), self._shown is None and not chosen.where
         if not minutes and self.started:
             return 0
         openings, texts = cache.openings(self.view, minutes), [*map(counts.__getitem__, minutes)]

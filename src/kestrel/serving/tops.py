@@ -6,15 +6,18 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.serving import source
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject, selection_of
 from kestrel.serving.render import NO_OTHERS
 from kestrel.serving.stream import Stream
+from kestrel.serving.where import Where
 from kestrel.topics import topic
 
 LARGEST_TOP = 10_000
@@ -33,6 +36,7 @@ class ChooseTop(source.Read, frozen=True):
     start: int
     count: int
     view: str = ""
+    where: Annotated[Where, levels.Since(7)] = ()
 
 
 class Chosen(Struct, frozen=True):
@@ -94,9 +98,15 @@ class Tops:
         old, names = selection_of(stream.subject), tuple[str, ...]()
         if follower.count:
             request = ChooseTop(
-                old.advertiser, old.campaign, stream.start, follower.count, old.view, partition=follower.partition
+                old.advertiser,
+                old.campaign,
+                stream.start,
+                follower.count,
+                old.view,
+                old.where,
+                partition=follower.partition,
             )
             names = (await source.ask(self._host, request, Chosen, stream.after))[0].names
         if len(names) == follower.count:
             follower.due = time.monotonic() + FULL_TOP_S * random.uniform(0.75, 1.25)
-        return Selection(old.advertiser, old.campaign, names, old.view)
+        return Selection(old.advertiser, old.campaign, names, old.view, old.where)

@@ -11,9 +11,10 @@ from kestrel.counting.epoch import Schedule
 from kestrel.counting.figures import Tally
 from kestrel.counting.personal import is_personal
 from kestrel.counting.schedule import piece_ranges
-from kestrel.counting.spaces import OVERFLOW, Space
+from kestrel.counting.spaces import OVERFLOW, VIEW_KEYS, Space
 from kestrel.errors import Conflict, Invalid
 from kestrel.serving.render import NO_OTHERS, view_rows, with_other
+from kestrel.serving.where import Where
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
@@ -53,7 +54,9 @@ def fields_at(schedule: Schedule, view: str, minute: int) -> tuple[str, ...]:
     return next(piece_ranges(schedule, minute, END_OF_TIME))[2].views.get(view, ()) if view else ()
 
 
-def check_view(timeline: Timeline, view: str, campaign: str | None, start: int, end: int) -> tuple[str, ...]:
+def check_view(
+    timeline: Timeline, view: str, campaign: str | None, start: int, end: int, where: Where = ()
+) -> tuple[str, ...]:
     """Returns the view's fields, or raises unless all the minutes [start, end) define it alike."""
     if not view:
         return ()
@@ -69,6 +72,10 @@ def check_view(timeline: Timeline, view: str, campaign: str | None, start: int, 
         )
     if campaign is not None and "campaign" not in fields:
         raise Invalid(f"the view {view!r} counts by {', '.join(fields)}, so it can't be narrowed to a campaign")
+    if outside := [field for field, _ in where if field not in fields]:
+        raise Invalid(
+            f"the view {view!r} counts by {', '.join(fields)}, so it can't be filtered by {outside[0][:64]!r}"
+        )
     return fields
 
 
@@ -86,12 +93,25 @@ def _readable(timeline: Timeline, view: str) -> str:
     return f"It can be read {', or '.join(ranges[-_NAMED_RANGES:])}; an admin fills in the rest with {advice}"
 
 
-def campaign_test(fields: tuple[str, ...], campaign: str | None) -> Callable[[str], bool]:
-    """Tells whether a row's name is a key, and one of that campaign if any is given."""
-    if campaign is None or "campaign" not in fields:
+def key_test(fields: tuple[str, ...], campaign: str | None, where: Where = ()) -> Callable[[str], bool]:
+    """Tells whether a row's name is a key, and one of that campaign and that filter if any is given."""
+    where = where if campaign is None else (*where, ("campaign", (campaign,)))
+    wanted = [(fields.index(field), {value or None for value in values}) for field, values in where if field in fields]
+    if not wanted:
         return OVERFLOW.__ne__
-    place = fields.index("campaign")
-    return lambda name: name != OVERFLOW and msgspec.json.decode(name)[place : place + 1] == [campaign]
+
+    def matches(name: str) -> bool:
+        key = [] if name == OVERFLOW else msgspec.json.decode(name)
+        return all(place < len(key) and key[place] in values for place, values in wanted)
+
+    return matches
+
+
+def overflowed(view: str, minute: int) -> Conflict:
+    return Conflict(
+        f"the view {view!r} has over {VIEW_KEYS:,} keys in the minute {format_minute(minute)}, and keeps no rows to "
+        "filter there; leave out that minute or the filter"
+    )
 
 
 def live_rows(
@@ -102,10 +122,11 @@ def live_rows(
     campaign: str | None,
     top: tuple[str, ...] | None,
     view: str,
+    where: Where = (),
 ) -> bytes:
     """A provisional window's JSON from the value of `rows` on."""
     total = partial(counter.total, advertiser, minute, campaign)
-    return _rows(counter.tallies, total, schedule, minute, advertiser, campaign, top, view)
+    return _rows(counter.tallies, total, schedule, minute, advertiser, campaign, top, view, where)
 
 
 def copy_live_rows(
@@ -116,10 +137,11 @@ def copy_live_rows(
     campaign: str | None,
     top: tuple[str, ...] | None,
     view: str,
+    where: Where = (),
 ) -> Callable[[], bytes]:
     """Gives later what `live_rows` would give now."""
     total, window = counter.total(advertiser, minute, campaign), counter.tallies.copy_window(view, minute, advertiser)
-    return lambda: _rows(window.open(), lambda: total, schedule, minute, advertiser, campaign, top, view)
+    return lambda: _rows(window.open(), lambda: total, schedule, minute, advertiser, campaign, top, view, where)
 
 
 def _rows(
@@ -131,16 +153,20 @@ def _rows(
     campaign: str | None,
     top: tuple[str, ...] | None,
     view: str,
+    where: Where,
 ) -> bytes:
     names = None if top is None else sorted({*top})
     if tallies.rows(advertiser, minute, minute + 1, OVERFLOW, view, named=False):
         return view_rows({}, total(), overflow=True)
-    if campaign is not None:
-        if names is None:
-            rows = tallies.rows(advertiser, minute, minute + 1, view=view)
-            names = [*map(bytes.decode, rows[minute][Space(view)].keys())] if rows else []
-        names = [*filter(campaign_test(fields_at(schedule, view, minute), campaign), names)]
+    held: list[str] = []
+    if campaign is not None or where:
+        if (names is None or where) and (rows := tallies.rows(advertiser, minute, minute + 1, view=view)):
+            held = [*map(bytes.decode, rows[minute][Space(view)].keys())]
+        matches = key_test(fields_at(schedule, view, minute), campaign, where)
+        held = [*filter(matches, held)]
+        names = held if names is None else [*filter(matches, names)]
     text = tallies.render_view(view, advertiser, minute, names)
     if top is None:
         return text + NO_OTHERS
-    return with_other(text, total() - sum(_decode_rows(text), Tally()))
+    whole = sum(_decode_rows(tallies.render_view(view, advertiser, minute, held)), Tally()) if where else total()
+    return with_other(text, whole - sum(_decode_rows(text), Tally()))
