@@ -129,16 +129,20 @@ def check_counts(
             # A stream's reader keeps each window until it is replaced, and takes one that never came for empty.
             shown[answer.reader].update({window.start: window for window in answer.windows})
             windows = {start: shown[answer.reader].get(start) for start in minutes if start >= answer.start}
-        due = answer.as_of - record.clock_error
-        if answer.after is None:
-            due = max(due, answer.sent)
-        elif not answer.stale:
-            due = max(due, answer.sent - FRESH_MS)
+        due = due_by(record, answer)
         for start, seen in windows.items():
             if (saved := minutes[start].first_omission(total(seen) if seen else 0)) < due:
                 found.fail(
                     "inclusion", f"lacks an event of {clock(start)} saved at {clock(saved)}: {describe(answer, seen)}"
                 )
+
+
+def due_by(record: Record, answer: Answer) -> float:
+    """The answer must have every event that was saved before this."""
+    due = answer.as_of - record.clock_error
+    if answer.after is None:
+        return max(due, answer.sent)
+    return due if answer.stale else max(due, answer.sent - FRESH_MS)
 
 
 def records_counted(window: Window, minute: Minute) -> int:

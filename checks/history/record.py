@@ -343,6 +343,8 @@ class Record(Struct):
     events: Events = field(default_factory=Events)
     posts: list[Post] = []
     answers: list[Answer] = []
+    network: list[Answer] = []
+    """Those for all advertisers together."""
     calls: list[Call] = []
     epochs: list[dict[str, Any]] = []
     fences: dict[int, int] = {}

@@ -132,6 +132,10 @@ class Minute:
         """When the first event was saved that an answer with so many records leaves out."""
         return self._earliest[min(counted, len(self.positions))]
 
+    def saved_before(self, moment: float) -> int:
+        """How many records an answer needs, so as to leave out none that was saved before then."""
+        return bisect.bisect_left(self._earliest, moment)
+
     def counts(self, judge: Judge, counted: int) -> Counts:
         if judge not in self._judged:
             cells, sums = judge.minute(self.profiles), [[0] * len(_CELLS)]

@@ -17,6 +17,7 @@ from .events import plan_spans
 from .feeds import Pacer, Warehouse
 from .gateways import Gateways
 from .measures import Measures
+from .network import NetworkReader
 from .operators import Operators
 from .pollers import Poller
 from .readers import Reader
@@ -77,6 +78,9 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
             watchers += [group.create_task(each.follow()) for each in feeds]
             watchers.append(group.create_task(hold_streams(gateways, plan.crowd)))
             watchers += [group.create_task(Poller(record, dashboards, n).repeat()) for n in range(plan.pollers)]
+            for n in range(2):
+                watchers.append(group.create_task(NetworkReader(record, gateways, f"network poll{n}").poll(n * 0.8)))
+                watchers.append(group.create_task(NetworkReader(record, dashboards, f"network stream{n}").stream()))
             for n in range(plan.readers):
                 ranking = Reader(record, dashboards, f"top{n}")
                 watchers.append(group.create_task(ranking.stream(-n % len(record.advertisers), n % 2 == 1, top=True)))

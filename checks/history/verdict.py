@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 
-from . import check_answers, check_feeds, check_floods, check_measures, check_ordeals, check_tops
+from . import check_answers, check_feeds, check_floods, check_measures, check_network, check_ordeals, check_tops
 from .check_epochs import Epochs
 from .check_ingest import DURABLE, NEVER_WRITTEN, Fates, pauses
 from .check_invoices import Books
@@ -26,6 +26,7 @@ def check(record: Record) -> Findings:
     for answer in record.answers:
         by_advertiser[answer.advertiser].append(answer)
         findings.seen["stream messages" if answer.streamed else "reads"] += 1
+    recounts = {}
     for advertiser in range(len(record.advertisers)):
         answers, log = by_advertiser[advertiser], record.logs.get(advertiser)
         minutes = recount(record, log or Log(), fates)
@@ -37,6 +38,7 @@ def check(record: Record) -> Findings:
         check_answers.check_views(answers, findings)
         epochs.check(answers)
         if log is not None:
+            recounts[record.advertisers[advertiser]] = minutes
             check_answers.check_counts(record, answers, minutes, judges, findings)
             serial = record.fences[advertiser]
             fence = log.positions[log.serials.index(serial)] if serial in log.serials else 0
@@ -49,6 +51,7 @@ def check(record: Record) -> Findings:
             check_feeds.check_changes(record, advertiser, answers, minutes, judges, final, findings)
             check_feeds.check_spend(record, advertiser, minutes, records, final, findings)
     findings.seen["deltas"] = record.deltas
+    check_network.check(record, recounts, judges, findings)
     check_ordeals.check(record, findings)
     check_floods.check(record, findings)
     check_measures.check(record, judges, findings)
@@ -128,6 +131,7 @@ def _check_progress(record: Record, findings: Findings) -> None:
     if not record.may_wait:
         least |= {"activated epochs": 2 if record.measured else 1, "adjustments": 1, "files of evidence": 1}
         least |= {"final tables of changes": 1, "final spends": 1}
+        least |= {"network's reads": 1, "network's messages": 1, "network's recounts": 1}
     for name, count in least.items():
         if seen[name] < count:
             findings.fail("substance", f"only {seen[name]} {name}; a run needs {count:.0f}")

@@ -25,6 +25,17 @@ def retire(cluster):
     return token
 
 
+def test_agencies_keep_their_advertisers(start_cluster, tmp_path):
+    old = start_cluster(*FLAGS)
+    lists = [[f"a{number}", "shared"] for number in range(6)]
+    tokens = [old.post("/v1/tokens", {"kind": "agency", "advertisers": each}).json()["token"] for each in lists]
+    run(old, "backup", tmp_path / "backup")
+    old.stop()
+    with restored(old, tmp_path / "new", KEEP) as new:
+        expect(new, valid=tokens)
+        assert [ok(new.get("/v1/token", token=token))["advertisers"] for token in tokens] == lists
+
+
 def test_other_namespaces_add_their_revocations_and_nothing_else(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         in_etcd, backup = ("--etcd", etcd.location), tmp_path / "backup"

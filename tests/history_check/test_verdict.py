@@ -164,6 +164,12 @@ def record() -> Record:
         read(14, 12, replace(provisional, other=(0, 0, 0, 0)), reader="t", top=1),
         read(15, 12, replace(provisional, counts={}, other=(1, 1, 0, 0)), reader="t", top=0, after=12, streamed=True),
     ]
+    whole = replace(provisional, counts={"a": (1, 1, 0, 0)}, epochs=[1], other=(0, 0, 0, 0))
+    record.network = [
+        read(10, 0, replace(whole), top=1),
+        read(13, 0, replace(whole, counts={}, other=(1, 1, 0, 0)), reader="s", top=0, after=0, streamed=True),
+        read(72, 0, replace(whole, exact=True, closed=True, version=31, counts={"a": (2, 1, 0, 0)}), top=1),
+    ]
     closed, amended, fenced = (replace(record.answers[each].windows[0]) for each in (EXACT, AMENDED, FINAL))
     record.pages = [
         Page("minute", "g", at(66), at(67), [(0, closed)], True),
@@ -325,6 +331,17 @@ def pause_and_resume(record: Record, status: int, *seen: int) -> None:
 
 
 DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
+    ("inclusion", lambda r: put(r.network[0].windows[0], counts={"a": (1, 0, 0, 0)})),
+    ("inclusion", lambda r: put(r.network[0].windows[0], counts={})),
+    ("inclusion", lambda r: put(r.network[1].windows[0], other=(1, 0, 0, 0))),
+    ("inclusion", lambda r: put(r.network[1], windows=[])),
+    ("staleness", lambda r: put(r.network[1], as_of=at(4), windows=[])),
+    ("exact recount", lambda r: put(r.network[2].windows[0], counts={"a": (3, 1, 0, 0)})),
+    ("provisional recount", lambda r: put(r.network[0].windows[0], counts={"a": (1, 0, 0, 1)})),
+    ("versions", lambda r: put(r.network[2].windows[0], version=11)),
+    ("one version", lambda r: put(r.network[2].windows[0], version=12)),
+    ("newest", lambda r: (put(r.network[2], reader="other"), put(r.network[2].windows[0], version=11))),
+    ("top", lambda r: put(r.network[0], top=0)),
     ("changes", lambda r: r.pages[1].windows.pop(0)),
     ("changes", lambda r: r.pages[3].windows.pop(0)),
     ("changes", lambda r: put(r.pages[3].windows[1][1], version=31)),

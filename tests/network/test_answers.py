@@ -6,6 +6,8 @@ import io
 import json
 import time
 from contextlib import closing
+from pathlib import Path
+from string import Template
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
@@ -137,6 +139,23 @@ def test_csv_and_the_command_and_the_client_agree(history: History) -> None:
         assert reader.counts(query["from"], query["to"], step="total")["windows"] == [window]
         with closing(reader.stream(top=0)) as messages:
             assert len(next(messages)["windows"]) == 61 and reader.cursor.count("-") == 2
+
+
+def test_every_query_of_the_grafana_board_works_with_a_readers_token(history: History) -> None:
+    cluster, board = history.cluster, json.loads((Path(__file__).parents[2] / "monitoring/business.json").read_text())
+    ok(cluster.request("PUT", "/v1/advertisers/a0/rates", {"currency": "USD", "cpm": "1"}))
+    values = {each["name"]: each["current"]["value"] for each in board["templating"]["list"] if "current" in each}
+    values |= {"url": "", "__from": history.past["from"] + 12_345, "__to": history.now + 678}
+    panels = [each for panel in board["panels"] for each in (panel, *panel.get("panels", ()))]
+    targets = [target for panel in panels for target in panel.get("targets", ())]
+    for target in targets:
+        reply = cluster.get(Template(target["url"]).substitute(values), token=cluster.token("reader"), timeout=120)
+        assert reply.status == 200, reply.body
+        rows = [*csv.DictReader(io.StringIO(reply.body.decode()))] if target["type"] == "csv" else reply.json()
+        rows = rows[target["root_selector"]] if target.get("root_selector") else rows
+        row = rows if isinstance(rows, dict) else rows[0]
+        assert {column["selector"] for column in target["columns"]} <= row.keys()
+    assert len(targets) >= 8
 
 
 def test_a_long_answer_comes_whole_and_grafanas_times_are_widened(history: History) -> None:

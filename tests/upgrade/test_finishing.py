@@ -43,6 +43,17 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
         reply = cluster.request("PUT", f"/v1/advertisers/a{n}/rates", {"currency": "USD", "budgets": {"day": "1"}})
         assert reply.status == 409 and b"finish-upgrade" in reply.body
 
+    minute = f"from={(start := event('')['time'] // 60_000 * 60_000)}&to={start + 60_000}"
+    for target in (
+        "counts?all=true",
+        "counts?advertiser=a&view=v&where=f:1",
+        "breakdown?by=country",
+        "breakdown?by=ip&step=day",
+    ):
+        assert "needs level 7" in cluster.get(f"/v1/{target}&{minute}", node=0).json()["detail"]
+    assert cluster.get(f"/v1/breakdown?by=publisher&{minute}", node=0).status == 200
+    assert "needs level 7" in cluster.post("/v1/tokens", {"kind": "reader"}, node=0).json()["detail"]
+
     switch(cluster, 1, sys.executable)
     switch(cluster, 2, sys.executable)
     # An old gateway rewrites a new node's record.

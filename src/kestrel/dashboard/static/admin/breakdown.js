@@ -17,6 +17,7 @@ const FIELDS = {
   server: "Ad server",
   campaign: "Campaign",
   advertiser: "Advertiser",
+  rule: "Rule",
 };
 
 export class Breakdown {

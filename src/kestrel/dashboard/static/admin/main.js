@@ -7,6 +7,7 @@ import { repeat, restAfter } from "../shared/pace.js";
 import { signIn } from "../shared/session.js";
 import { Breakdown } from "./breakdown.js";
 import { plainly } from "./errors.js";
+import { Live } from "./live.js";
 import { nodeTable } from "./nodes.js";
 import { ordersThrough } from "./orders.js";
 import { showOverview } from "./overview.js";
@@ -40,6 +41,7 @@ let clockOffset = 0;
 
 const clock = async () => Date.parse((await api.get("/v1/status")).time);
 const breakdown = new Breakdown(api, times, clock);
+new Live(api, times);
 new Traffic(api, times, clock, (advertiser, minutes) => breakdown.of(advertiser, minutes));
 
 async function readStatus() {

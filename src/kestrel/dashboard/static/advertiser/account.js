@@ -27,21 +27,27 @@ export class Account {
 
   /** For `signIn`. */
   static admit(api, claims, named) {
-    const advertiser = named ?? claims.advertiser;
+    const advertiser = named ?? claims.advertiser ?? claims.advertisers?.[0];
     if (claims.kind === "ingest") throw new Error("this token can only send events; use an advertiser's token");
     if (claims.kind === "pacing") throw new Error("this token can only read spend; use an advertiser's token");
     if (!advertiser) throw new Error("this token can read any advertiser; say which one");
     if (claims.kind === "advertiser" && advertiser !== claims.advertiser) {
       throw new Error(`this token can only read the advertiser ${claims.advertiser}`);
     }
+    if (claims.kind === "agency" && !claims.advertisers.includes(advertiser)) {
+      throw new Error(`this agency's token can't read the advertiser ${advertiser}; leave the name out to choose one`);
+    }
     return new Account(api, advertiser, claims);
   }
 
-  constructor(api, advertiser, { id: tokenId, kind }) {
+  constructor(api, advertiser, { id: tokenId, kind, advertisers = [] }) {
     Object.assign(this, { api, advertiser, tokenId, cursor: new Cursor(tokenId, advertiser) });
     /** Whether the name came from the reader, not from the token. */
     this.typed = kind !== "advertiser";
-    this.mayReadInvoices = kind !== "analyst";
+    /** Those that an agency can choose from. */
+    this.clients = advertisers;
+    this.mayReadRates = kind !== "reader";
+    this.mayReadInvoices = this.mayReadRates && kind !== "analyst";
   }
 
   /** Resolves to whether any event is kept for the campaign, or for any if that is null, given a recent answer. */
@@ -65,10 +71,9 @@ export class Account {
   /** Resolves to whether they have changed. */
   async readRates() {
     const path = `/v1/advertisers/${encodeURIComponent(this.advertiser)}/rates/history`;
-    const answer = await this.api.get(path).catch((error) => {
-      if (error.status !== 404) throw error;
-      return { history: [] };
-    });
+    const none = { history: [] };
+    const read = () => this.api.get(path).catch((error) => (error.status === 404 ? none : Promise.reject(error)));
+    const answer = this.mayReadRates ? await read() : none;
     const differs = ({ rates }, index, all) => JSON.stringify(rates) !== JSON.stringify(all[index - 1]?.rates);
     const history = answer.history.map((each) => ({ ...each, rates: withoutBudgets(each.rates) })).filter(differs);
     const owners = answer.history.flatMap(({ rates }) => [rates, ...Object.values(rates.campaigns)]);

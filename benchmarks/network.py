@@ -1,0 +1,224 @@
+"""Measures the questions about the whole network on real nodes.
+
+python -m benchmarks.network load --scale 1 --readers 10   # streams and ranges, beside `kestrel bench`
+python -m benchmarks.network load --scale 1 --readers 0    # the same load without them, for comparison
+python -m benchmarks.network scans --events 2e7            # breakdowns, against DuckDB on the same archive
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import random
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import numpy as np
+import psutil
+
+from kestrel.bench.cluster import LocalCluster, local_cluster
+from kestrel.bench.events import EventSource, Shape
+from kestrel.client import AsyncClient
+from kestrel.client.transport import Request
+from kestrel.times import now_ms
+
+MINUTE, DAY = 60_000, 86_400_000
+COUNTRIES = [first + second for first in "ABCDEFGH" for second in "ABCDEFGHIJKLMNOP"]
+
+
+def cpu_s(cluster: LocalCluster) -> float:
+    """Of all its processes, those that have ended included."""
+    total = 0.0
+    for process in psutil.Process(cluster.pid).children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            total += sum(process.cpu_times()[:4])
+    return total
+
+
+def percentiles(values: list[float]) -> dict[str, float]:
+    return {f"p{share}": round(float(np.percentile(values, share)), 3) for share in (50, 99, 100)} if values else {}
+
+
+class Watcher:
+    """One reader of the network's stream. It notes when each count of clicks first shows in each window."""
+
+    def __init__(self) -> None:
+        self.clicks: dict[str, int] = {}
+        self.changed, self.stale = asyncio.Event(), 0
+
+    async def watch(self, client: AsyncClient, top: int) -> None:
+        async for message in client.network_reader().stream(top=top):
+            self.stale += message["stale"]
+            for window in message["windows"][-3:]:
+                self.clicks[window["start"]] = sum(
+                    t["clicks"] for t in (*window["advertisers"].values(), window["other"])
+                )
+            self.changed.set()
+
+    async def wait_for(self, start: str, clicks: int, began: float) -> float:
+        while self.clicks.get(start, 0) < clicks:
+            self.changed.clear()
+            await self.changed.wait()
+        return time.monotonic() - began
+
+
+async def probe(client: AsyncClient, watchers: list[Watcher], waits: list[float]) -> None:
+    """Each probe lies in a future minute, which has no other events. It is timed from before it is sent."""
+    sent: dict[str, int] = {}
+    while True:
+        await asyncio.sleep(random.uniform(0, 0.1))
+        minute = (now_ms() + 110_000) // MINUTE * MINUTE
+        start = time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime(minute / 1000))
+        sent[start], began = sent.get(start, 0) + 1, time.monotonic()
+        event = {"id": os.urandom(8).hex(), "type": "click", "advertiser": f"probe{random.randrange(100)}"}
+        while (await client.call("POST", "/v1/events", [event | {"campaign": "c", "time": minute}]))["saved"] != 1:
+            pass
+        waits += await asyncio.gather(*(each.wait_for(start, sent[start], began) for each in watchers))
+
+
+async def time_ranges(client: AsyncClient, times: dict[str, list[float]]) -> None:
+    ranges = {
+        "day by minute": (DAY, "minute", 0),
+        "90 days by day": (90 * DAY, "day", 0),
+        "hour by minute, top 100": (60 * MINUTE, "minute", 100),
+        "90 days by day, top 100": (90 * DAY, "day", 100),
+    }
+    while True:
+        for name, (length, step, top) in ranges.items():
+            end, began = now_ms() // MINUTE * MINUTE + MINUTE, time.monotonic()
+            query = {"all": "true", "from": end - length, "to": end, "step": step, "top": top}
+            await client.transport.call(Request("GET", "/v1/counts", query), 60)  # type: ignore[arg-type]
+            times.setdefault(name, []).append(time.monotonic() - began)
+            await asyncio.sleep(1.5)
+
+
+async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
+    access, watchers = cluster.access(), [Watcher() for _ in range(args.readers)]
+    command = [sys.executable, "-m", "kestrel", "bench", "--json", "--url", ",".join(access.gateways), *args.bench]
+    command += ["--scale", str(args.scale), "--pid", str(cluster.pid), "--lateness", args.lateness, "--ahead", "2m"]
+    pipe, environment = asyncio.subprocess.PIPE, os.environ | {"KESTREL_TOKEN": access.token}
+    bench = await asyncio.create_subprocess_exec(
+        *command, "--duration", f"{args.seconds}s", stdout=pipe, stderr=pipe, env=environment
+    )
+    assert bench.stderr
+    while b"measuring for" not in (line := await bench.stderr.readline()):
+        assert line, "the benchmark ended before its load"
+    begins = time.mktime(time.strptime(line.split()[-1].decode()[:19], "%Y-%m-%dT%H:%M:%S")) - time.timezone
+    waits, times = list[float](), dict[str, list[float]]()
+    async with contextlib.AsyncExitStack() as stack:
+        gateways = [access.gateways[number % len(access.gateways)] for number in range(args.readers + 1)]
+        own, *clients = [await stack.enter_async_context(AsyncClient(each, access.token)) for each in gateways]
+        await asyncio.sleep(begins - time.time() - 5)
+        work = [
+            each.watch(client, 100 * (at % 2)) for at, (each, client) in enumerate(zip(watchers, clients, strict=True))
+        ]
+        tasks = [*map(asyncio.create_task, work)]
+        await asyncio.sleep(begins - time.time())
+        tasks += map(asyncio.create_task, [probe(own, watchers, waits), time_ranges(own, times)] if watchers else [])
+        done, _ = await asyncio.wait(
+            [*tasks, asyncio.create_task(asyncio.sleep(args.seconds))], return_when="FIRST_COMPLETED"
+        )
+        for task in done:
+            task.result()
+        for task in tasks:
+            task.cancel()
+    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores, {args.readers} readers")
+    print("freshness of the network's streams, in s:", percentiles(waits), f"of {len(waits)}")
+    print("stale messages:", sum(each.stale for each in watchers))
+    for name, own_times in times.items():
+        print(f"{name}, in s: first {own_times[0]:.3f},", percentiles(own_times))
+    print((await bench.communicate())[0].decode())
+
+
+class WithFields(EventSource):
+    def _ending(self) -> str:
+        country, device = self.rng.choice(COUNTRIES), self.rng.choice(["tv", "phone", "desktop"])
+        return f'","slot":"top-{self.rng.integers(50)}","country":"{country}","device":"{device}","price":0.0021}}\n'
+
+
+async def fill(client: AsyncClient, events: int, start: int) -> None:
+    """Half an hour of late events, with users that nearly all differ."""
+    source, receipts = WithFields(Shape(), 1), set()
+    for first in range(0, events, 20_000):
+        times = start + (first + np.arange(20_000)) * 30 * MINUTE // events
+        body = source.render(source.draw(times)).body(0, len(times))
+        request = Request("POST", "/v1/events", body=bytes(body), content_type="application/x-ndjson")
+        while (reply := await client.transport.exchange(request)).status >= 300:
+            await asyncio.sleep(0.3)
+        receipts.add(reply.json()["receipt"])
+    for receipt in receipts - {None}:
+        while not (await client.call("GET", f"/v1/receipts/{receipt}"))["saved"]:
+            await asyncio.sleep(0.5)
+
+
+def in_duckdb(files: list[str], by: str, counts_users: bool) -> list[tuple[Any, ...]]:
+    """It trusts the stored verdicts, and tests no range of times."""
+    key = by if by == "publisher" else f"extra ->> '{by}'"
+    counts = "count(*) FILTER (type = 'impression'), count(*) FILTER (type = 'click')"
+    users = ", count(DISTINCT \"user\") FILTER (type = 'impression')" if counts_users else ""
+    source, connection = "read_parquet($files) WHERE NOT duplicate", duckdb.connect(config={"threads": 1})
+    query = f"SELECT {key} AS key, {counts}{users} FROM {source} GROUP BY key ORDER BY count(*) DESC, key LIMIT 100"
+    rows = connection.execute(query, {"files": files}).fetchall()
+    whole = f"SELECT count(DISTINCT \"user\") FROM {source} AND type = 'impression'"
+    return rows + (connection.execute(whole, {"files": files}).fetchall() if counts_users else [])
+
+
+async def scans(cluster: LocalCluster, args: argparse.Namespace) -> None:
+    """Kestrel's CPU time is that of the whole cluster, with what it takes when idle."""
+    start = now_ms() // MINUTE * MINUTE - DAY
+    async with AsyncClient((access := cluster.access()).gateways, access.token, timeout=600) as client:
+        await fill(client, args.events, start)
+        await asyncio.sleep(20)  # For compaction.
+        for by, distinct in ("country", None), ("publisher", "user"), ("country", "user"):
+            for _ in range(3):
+                before, began = cpu_s(cluster), time.monotonic()
+                answer = await client.breakdown([by], start, start + DAY // 2, distinct=distinct)
+                ours, took = cpu_s(cluster) - before, time.monotonic() - began
+                files = {path.name: str(path) for path in cluster.directory.glob("n0/**/*.parquet")}
+                listed = json.dumps(await client.call("GET", "/v1/files"))
+                theirs, right = timed(
+                    in_duckdb, [path for name, path in files.items() if name in listed], by, bool(distinct)
+                )
+                rows = [
+                    (row[by], row["impressions"], row["clicks"], *([row["users"]] if distinct else []))
+                    for row in answer["rows"]
+                ]
+                assert rows + ([(answer["users"],)] if distinct else []) == right, "the answers differ"
+                print(
+                    f"by {by}, distinct {distinct}: {ours:.2f} CPU-s in {took:.1f} s; DuckDB {theirs:.2f} CPU-s; "
+                    f"{theirs / ours:.1f} times; {answer.get('users', 0):,} users; load {os.getloadavg()[0]:.0f}",
+                    flush=True,
+                )
+
+
+def timed(job: Callable[..., Any], *arguments: Any) -> tuple[float, Any]:
+    began, result = time.process_time(), job(*arguments)
+    return time.process_time() - began, result
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("what", choices=["load", "scans"])
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--readers", type=int, default=10, help="every other one follows the top 100")
+    parser.add_argument("--seconds", type=int, default=90)
+    parser.add_argument("--lateness", default="10s")
+    parser.add_argument("--events", type=lambda text: int(float(text)), default=20_000_000)
+    parser.add_argument("--nodes", default="3")
+    parser.add_argument("--port", default="13500")
+    args, rest = parser.parse_known_args()
+    args.bench = rest
+    with tempfile.TemporaryDirectory() as folder:
+        flags = ["--port", args.port, "--nodes", args.nodes, "--lateness", args.lateness]
+        async with local_cluster(Path(folder), flags) as cluster:
+            await (under_load if args.what == "load" else scans)(cluster, args)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
