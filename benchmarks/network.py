@@ -133,7 +133,8 @@ async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
     print("stale messages:", sum(each.stale for each in watchers))
     for name, own_times in times.items():
         print(f"{name}, in s: first {own_times[0]:.3f},", percentiles(own_times))
-    print((await bench.communicate())[0].decode())
+    figures = json.loads((await bench.communicate())[0])
+    print({name: value for name, value in figures.items() if name.startswith(("ok", "fresh", "ack", "saved", "worst"))})
 
 
 class WithFields(EventSource):
@@ -175,6 +176,9 @@ async def scans(cluster: LocalCluster, args: argparse.Namespace) -> None:
     async with AsyncClient((access := cluster.access()).gateways, access.token, timeout=600) as client:
         await fill(client, args.events, start)
         await asyncio.sleep(20)  # For compaction.
+        before = cpu_s(cluster)
+        await asyncio.sleep(10)
+        idle = (cpu_s(cluster) - before) / 10
         for by, distinct in ("country", None), ("publisher", "user"), ("country", "user"):
             for _ in range(3):
                 before, began = cpu_s(cluster), time.monotonic()
@@ -191,7 +195,8 @@ async def scans(cluster: LocalCluster, args: argparse.Namespace) -> None:
                 ]
                 assert rows + ([(answer["users"],)] if distinct else []) == right, "the answers differ"
                 print(
-                    f"by {by}, distinct {distinct}: {ours:.2f} CPU-s in {took:.1f} s; DuckDB {theirs:.2f} CPU-s; "
+                    f"by {by}, distinct {distinct}: {ours:.2f} CPU-s in {took:.1f} s, of which {idle * took:.2f} idle; "
+                    f"DuckDB {theirs:.2f} CPU-s; "
                     f"{theirs / ours:.1f} times; {answer.get('users', 0):,} users; load {os.getloadavg()[0]:.0f}",
                     flush=True,
                 )

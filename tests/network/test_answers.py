@@ -18,7 +18,7 @@ from kestrel.client import Client
 from kestrel.names import partition_of
 from tests.cluster import Cluster, event
 from tests.network.model import ADVERTISERS, NOTHING, History, Json, matching, ranked, tally, users_in, within
-from tests.serving.reading import MINUTE, ok, save
+from tests.serving.reading import MINUTE, ok, save, this_minute
 
 ALL = {"all": "true"}
 
@@ -144,6 +144,7 @@ def test_csv_and_the_command_and_the_client_agree(history: History) -> None:
 def test_every_query_of_the_grafana_board_works_with_a_readers_token(history: History) -> None:
     cluster, board = history.cluster, json.loads((Path(__file__).parents[2] / "monitoring/business.json").read_text())
     ok(cluster.request("PUT", "/v1/advertisers/a0/rates", {"currency": "USD", "cpm": "1"}))
+    history.add(100, now := this_minute(), now + 1)
     values = {each["name"]: each["current"]["value"] for each in board["templating"]["list"] if "current" in each}
     values |= {"url": "", "__from": history.past["from"] + 12_345, "__to": history.now + 678}
     panels = [each for panel in board["panels"] for each in (panel, *panel.get("panels", ()))]
@@ -151,9 +152,10 @@ def test_every_query_of_the_grafana_board_works_with_a_readers_token(history: Hi
     for target in targets:
         reply = cluster.get(Template(target["url"]).substitute(values), token=cluster.token("reader"), timeout=120)
         assert reply.status == 200, reply.body
-        rows = [*csv.DictReader(io.StringIO(reply.body.decode()))] if target["type"] == "csv" else reply.json()
-        rows = rows[target["root_selector"]] if target.get("root_selector") else rows
-        row = rows if isinstance(rows, dict) else rows[0]
+        if target["type"] == "csv":
+            row = next(csv.DictReader(io.StringIO(reply.body.decode())))
+        else:  # Its selector adds up each advertiser's campaigns.
+            row = (first := reply.json()["advertisers"][0]) | first["campaigns"]["c1"]
         assert {column["selector"] for column in target["columns"]} <= row.keys()
     assert len(targets) >= 8
 

@@ -15,7 +15,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.archive import block
-from kestrel.breakdown import users
+from kestrel.archive._kernels import different_pairs
 from kestrel.breakdown.gather import Breakdown
 from kestrel.breakdown.groups import Rows
 from kestrel.breakdown.leader import Plan, tasks_of
@@ -103,7 +103,7 @@ for edges in (0, 2**31), ({MIDNIGHT - 31}, 2**31):
 def test_pairs_that_begin_alike_are_still_told_apart() -> None:
     rng = np.random.default_rng(1)
     pairs = np.stack([rng.integers(0, 5, 4000) << 50 | rng.integers(0, 3, 4000), rng.integers(0, 40, 4000)], axis=1)
-    found = users.different(pairs.astype(np.uint64)).tolist()
+    found = np.frombuffer(different_pairs(pairs), np.int64).reshape(-1, 2).tolist()
     assert sorted(map(tuple, found)) == sorted({*map(tuple, pairs.tolist())})
 
 

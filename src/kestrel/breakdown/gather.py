@@ -101,7 +101,7 @@ class Breakdown:
                     wanted = Pass(cells_of=top, users=(low, reach.until))
                     found = await self._runner.run(partition, replace(task, wanted=wanted))
                     await reach.add(found.users)
-                    low = found.users_until
+                    low = len(found.users)
 
             while reach.low < reach.until:
                 self.progress = Progress(self.progress.number + 1)

@@ -54,9 +54,8 @@ class Found(Struct, frozen=True):
     """The size of a row, on average, where there were too many."""
     types: bytes | None = None
     """Set if there are added or summed types. See `types.py`."""
-    users: Annotated[bytes, levels.Since(7)] = b""
-    users_until: Annotated[int, levels.Since(7)] = 0
-    """It has the pairs of the wanted slices before this one. See `users.py`."""
+    users: Annotated[tuple[bytes, ...], levels.Since(7)] = ()
+    """The pairs of each slice. It may end before the wanted ones do. See `users.py`."""
 
     @property
     def size(self) -> int:

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import shutil
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
+from pickle import PickleBuffer
 
 import numpy as np
 
@@ -31,10 +32,12 @@ class Reach:
         self.users = np.zeros(cells, np.int64)
         self._held, self._turn = 0, asyncio.Lock()
 
-    async def add(self, pairs: bytes) -> None:
+    async def add(self, found: Sequence[bytes]) -> None:
         run = self._node.workers.read
         async with self._turn:
-            self._held += await run("breakdown", users.append, self._folder, pairs, self.until)
+            kept = [*map(PickleBuffer, found[: self.until])]
+            await run("breakdown", users.append, self._folder, kept)
+            self._held += sum(map(len, found[: self.until])) // PAIR_BYTES
             if self._held > self._room:
                 slices = self.low, self.until
                 self._held, self.until = await run("breakdown", users.shrink, self._folder, slices, self._room // 2)

@@ -82,4 +82,4 @@ def _by_cell(task: Task, judged: _Judged, cells: Cells, has_types: bool) -> Foun
 def _users(judged: _Judged, cells: Cells, pairs: Pairs) -> Found:
     for events, fields, kinds, counted in judged:
         pairs.add(events.text("user"), cells.of(events, fields), events.built_in(counted & (kinds == 0)))
-    return Found([0] * KINDS, NO_ROWS, users=pairs.result(), users_until=pairs.until)
+    return Found([0] * KINDS, NO_ROWS, users=tuple(pairs.result()))

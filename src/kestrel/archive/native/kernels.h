@@ -17,6 +17,8 @@ PyObject *read_runs(PyObject *module, PyObject *args);
 PyObject *read_deltas(PyObject *module, PyObject *args);
 PyObject *read_texts(PyObject *module, PyObject *args);
 PyObject *fill_filter(PyObject *module, PyObject *args);
+PyObject *user_pairs(PyObject *module, PyObject *args);
+PyObject *different_pairs(PyObject *module, PyObject *args);
 PyObject *narrow(PyObject *module, PyObject *args);
 PyObject *fill_buckets(PyObject *module, PyObject *args);
 

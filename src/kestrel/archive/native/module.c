@@ -5,7 +5,8 @@
 static PyMethodDef functions[] = {
     FUNCTION(pack_uuids),   FUNCTION(unpack_uuids), FUNCTION(pack_ips),     FUNCTION(unpack_ips),
     FUNCTION(read_struct),  FUNCTION(read_runs),    FUNCTION(read_deltas),  FUNCTION(read_texts),
-    FUNCTION(fill_filter),  FUNCTION(narrow),       FUNCTION(fill_buckets), FUNCTION(join_texts), {0},
+    FUNCTION(fill_filter),  FUNCTION(narrow),       FUNCTION(fill_buckets), FUNCTION(join_texts),
+    FUNCTION(user_pairs),   FUNCTION(different_pairs), {0},
 };
 
 static PyModuleDef definition = {
