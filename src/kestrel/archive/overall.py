@@ -27,7 +27,8 @@ class ByMinute:
             minutes, place = np.arange(first, first + span), minute - first
         result = np.zeros((len(values), len(minutes)), np.int64)
         for total, column in zip(result, values, strict=True):
-            combine.at(total, place, column.astype(np.int64, copy=False))
+            if column.any():
+                combine.at(total, place, column.astype(np.int64, copy=False))
         used = np.bincount(place, minlength=len(minutes)).nonzero()[0]
         return cls(minutes.take(used), result.take(used, axis=1))
 
