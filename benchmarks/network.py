@@ -69,17 +69,24 @@ class Watcher:
 
 
 async def probe(client: AsyncClient, watchers: list[Watcher], waits: list[float]) -> None:
-    """Each probe lies in a future minute, which has no other events. It is timed from before it is sent."""
+    """Ten a second, each in a future minute that has no other events. The Nth is timed until a stream shows N there."""
     sent: dict[str, int] = {}
-    while True:
-        await asyncio.sleep(random.uniform(0, 0.1))
+
+    async def one(due: float) -> None:
         minute = (now_ms() + 110_000) // MINUTE * MINUTE
         start = time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime(minute / 1000))
-        sent[start], began = sent.get(start, 0) + 1, time.monotonic()
+        sent[start] = number = sent.get(start, 0) + 1
         event = {"id": os.urandom(8).hex(), "type": "click", "advertiser": f"probe{random.randrange(100)}"}
-        while (await client.call("POST", "/v1/events", [event | {"campaign": "c", "time": minute}]))["saved"] != 1:
-            pass
-        waits += await asyncio.gather(*(each.wait_for(start, sent[start], began) for each in watchers))
+        shown = asyncio.gather(*(each.wait_for(start, number, due) for each in watchers))
+        await client.call("POST", "/v1/events", [event | {"campaign": "c", "time": minute}])
+        waits.extend(await shown)
+
+    due = time.monotonic()
+    async with asyncio.TaskGroup() as probes:
+        while True:
+            due += random.expovariate(10)
+            await asyncio.sleep(due - time.monotonic())
+            probes.create_task(one(due))
 
 
 async def time_ranges(client: AsyncClient, times: dict[str, list[float]]) -> None:

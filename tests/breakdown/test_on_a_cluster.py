@@ -126,9 +126,9 @@ def test_open_windows_are_provisional(history: History) -> None:
 @pytest.mark.parametrize(
     ("change", "status", "cause"),
     [
-        ({"by": "country"}, 422, "unknown field 'country'; use advertiser, campaign, publisher"),
+        ({"by": "clicks"}, 422, "clicks is a key of the answer; write field.clicks"),
         ({"by": "ip,ip"}, 422, "by has ip twice"),
-        ({"by": ""}, 422, "unknown field"),
+        ({"by": ""}, 422, "1 to 128 bytes"),
         ({"top": "-1"}, 422, "from 0 to 100,000"),
         ({"top": "100001"}, 422, "from 0 to 100,000"),
         ({"format": "xml"}, 422, "use json or csv"),

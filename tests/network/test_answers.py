@@ -141,6 +141,15 @@ def test_csv_and_the_command_and_the_client_agree(history: History) -> None:
             assert len(next(messages)["windows"]) == 61 and reader.cursor.count("-") == 2
 
 
+def test_an_empty_range_and_one_in_the_future_have_no_counts(history: History) -> None:
+    later = history.now + 1440 * MINUTE
+    assert ok(history.cluster.get("/v1/counts", ALL | {"from": history.now, "to": history.now}))["windows"] == []
+    windows = ok(history.cluster.get("/v1/counts", ALL | {"from": later, "to": later + MINUTE}))["windows"]
+    assert counts_in(windows) == [({}, NOTHING)]
+    with closing(Stream(history.cluster, **ALL, **{"from": later})) as stream:
+        assert stream.next()["windows"] == stream.next()["windows"] == []
+
+
 def test_every_query_of_the_grafana_board_works_with_a_readers_token(history: History) -> None:
     cluster, board = history.cluster, json.loads((Path(__file__).parents[2] / "monitoring/business.json").read_text())
     ok(cluster.request("PUT", "/v1/advertisers/a0/rates", {"currency": "USD", "cpm": "1"}))

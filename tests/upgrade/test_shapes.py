@@ -27,6 +27,7 @@ It takes a node without the last for one that has no partial copy.
 """
 CHANGED_STRUCTS = {
     "ReadPage": "It lost `as_marks`, which was true only below level 6.",
+    "Token": "The kinds `reader` and `agency` are issued only from level 7 on.",
 }
 """Why the previous release still reads each, and writes what this one reads."""
 NEW_FORMATS = {

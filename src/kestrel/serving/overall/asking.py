@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import heapq
+from collections import deque
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from itertools import pairwise
 from typing import Any, NamedTuple, TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 
 from kestrel import levels, limits
 from kestrel.cursors import positions_in
-from kestrel.errors import Invalid, Unavailable
+from kestrel.errors import Invalid, Overloaded, Unavailable
 from kestrel.http.messages import Download, Forbidden, Request, Response
 from kestrel.http.tokens import Kind
 from kestrel.serving import calendar, render, source
@@ -32,6 +34,8 @@ SLICE_BYTES = 128 * limits.KIB
 _PART_BYTES = 100
 """Joining one partition's part takes about as long as writing so much."""
 _ONLY_FOR_ONE = "advertiser", "campaign", "view", "where", "offset", "search"
+_unread: WeakValueDictionary[int, deque[bytes]] = WeakValueDictionary()
+"""The pieces of this process's answers that their readers have yet to take."""
 
 Cursor = list[int] | None
 """A position for each partition."""
@@ -109,7 +113,9 @@ async def rank(node: Asker, start: int, end: int, top: int, after: Cursor, clips
 async def get(node: Asker, request: Request, question: Question, haste: Haste) -> Response | Download:
     edges, after = question.edges, question.after
     names = await rank(node, edges[0], edges[-1], question.top, after)
-    check_size(sum(map(len, names)), len(edges) - 1)
+    check_size(listed := sum(map(len, names)), len(edges) - 1)
+    if listed * len(edges) * render.SHORTEST_ROW_BYTES > SLICE_BYTES:
+        _check_room()
 
     async def ask(partition: int) -> tuple[Totals, float]:
         read = ReadTotals(edges, question.rollup, names[partition], haste, partition=partition)
@@ -120,20 +126,27 @@ async def get(node: Asker, request: Request, question: Question, haste: Haste) -
 
     replies, now = await all_of(map(ask, range(len(names)))), uptime()
     mark = join_marks([totals.watermark for totals, _ in replies], [now - taken for _, taken in replies])
-    first, *rest = await _write([totals for totals, _ in replies], question)
-    answer = Answer(request, OPENING, Counts(mark, first), now, question.is_csv)
+    rest = deque(await _write([totals for totals, _ in replies], question))
+    answer = Answer(request, OPENING, Counts(mark, rest.popleft()), now, question.is_csv)
     if not rest:
         (response := answer.stamp()).restamp = answer.stamp
         return response
 
     async def pieces() -> AsyncIterator[bytes]:
-        yield b""
-        rest.reverse()
-        while rest:
-            yield answer.further(rest.pop(), not rest)
+        try:
+            yield b""
+            while rest:
+                yield answer.further(rest.popleft(), not rest)
+        finally:
+            rest.clear()
 
-    answer.has_rest = True
+    answer.has_rest, _unread[id(rest)] = True, rest
     return Download(pieces(), stamp=answer.stamp)
+
+
+def _check_room() -> None:
+    if sum(sum(map(len, pieces)) for pieces in _unread.values()) > limits.HELD_ANSWER_BYTES:
+        raise Overloaded("too many large answers about the whole network are still being read; try again after them")
 
 
 async def _write(replies: list[Totals], question: Question) -> list[bytes]:

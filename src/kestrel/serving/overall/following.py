@@ -170,10 +170,12 @@ class _Group:
             is_full = sum(len(part.wanted) for part in self._parts) == self._top
             await asyncio.sleep(FULL_TOP_S if is_full else REVIEW_S)
             if self._has_others and self._is_settled():
-                with contextlib.suppress(KestrelError):  # Its counts stay right with the top that it has.
+                self._has_others = is_full
+                try:
                     for part, names in zip(self._parts, await self._rank(), strict=True):
                         part.wanted = names
-                    self._has_others = is_full
+                except KestrelError:  # Its counts stay right with the top that it has.
+                    self._has_others = True
 
     def _is_settled(self) -> bool:
         return all(part.last and part.names == part.wanted for part in self._parts)

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import astuple
+
 from kestrel import limits
 from kestrel.cursors import join_positions
 from kestrel.errors import Invalid
@@ -42,24 +44,14 @@ def join_marks(marks: Sequence[Watermark], waited_s: Sequence[float]) -> Joined:
 
 def join_window(parts: Sequence[Share], end: int) -> tuple[Label, bytes]:
     """Its label, and its JSON from the value of `advertisers` up to its last brace."""
-    epochs = tuple(sorted({epoch for part in parts for epoch in part.epochs}))
+    starts, exact, closed, versions, own_epochs, incomplete, texts, others = zip(*map(astuple, parts), strict=True)
+    epochs, kind = tuple(sorted(set().union(*own_epochs))), "exact" if all(exact) else "provisional"
     label = Label(
-        parts[0].start,
-        end,
-        "exact" if all(part.exact for part in parts) else "provisional",
-        all(part.closed for part in parts),
-        sum([part.version for part in parts]),
-        epochs[-1],
-        epochs=epochs,
-        incomplete=any(part.incomplete for part in parts),
-        is_sum=True,
+        starts[0], end, kind, all(closed), sum(versions), epochs[-1], None, None, epochs, any(incomplete), True
     )
-    others = [part.other for part in parts]
-    if any(each.types for each in others):
-        other = sum(others, Tally())
-    else:
-        other = Tally(*map(sum, zip(*[each.counts for each in others], strict=True)))  # type: ignore[arg-type]
-    return label, with_other(b"{%b}" % b",".join([part.advertisers for part in parts if part.advertisers]), other)
+    *counts, types = zip(*map(astuple, others), strict=True)
+    other = sum(others, Tally()) if any(types) else Tally(*map(sum, counts))  # type: ignore[arg-type]
+    return label, with_other(b"{%b}" % b",".join(filter(None, texts)), other)
 
 
 def as_json(label: Label, counts: bytes) -> bytes:
