@@ -24,7 +24,7 @@ class Counts:
         self._random = random.Random(1)
         self.answers = self.windows = 0
 
-    async def counts(self, advertiser, start, end, campaign, step, tz, view, top):
+    async def counts(self, advertiser, start, end, campaign, step, tz, view, where, top):
         for _ in range(self._random.randrange(30)):
             await asyncio.sleep(0)
         epoch = 2 if self._switch_after is not None and self.answers >= self._switch_after else 1
