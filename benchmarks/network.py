@@ -77,9 +77,8 @@ async def probe(client: AsyncClient, watchers: list[Watcher], waits: list[float]
         start = time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime(minute / 1000))
         sent[start] = number = sent.get(start, 0) + 1
         event = {"id": os.urandom(8).hex(), "type": "click", "advertiser": f"probe{random.randrange(100)}"}
-        shown = asyncio.gather(*(each.wait_for(start, number, due) for each in watchers))
-        await client.call("POST", "/v1/events", [event | {"campaign": "c", "time": minute}])
-        waits.extend(await shown)
+        sending = client.call("POST", "/v1/events", [event | {"campaign": "c", "time": minute}])
+        waits.extend((await asyncio.gather(sending, *(each.wait_for(start, number, due) for each in watchers)))[1:])
 
     due = time.monotonic()
     async with asyncio.TaskGroup() as probes:

@@ -9,6 +9,7 @@ from collections import deque
 from typing import NamedTuple
 
 from kestrel.counting.fold import Fold
+from kestrel.settings import END_OF_TIME
 from kestrel.timeline.records import Cutover, Enforce, Record
 from kestrel.timeline.timeline import Timeline
 
@@ -60,6 +61,17 @@ class ChangeFeed:
         self, since: int, timeline: Timeline, fold: Fold, until: int, among: list[str] | None
     ) -> dict[int, list[str]] | None:
         """By minute before `until`, the advertisers whose provisional counts may have changed. None for anyone's."""
+        changed = self._changed(since, timeline, fold, until, among)
+        return None if changed is None else {minute: advertisers for minute, _, advertisers in changed if advertisers}
+
+    def folded_minutes(self, since: int, timeline: Timeline, fold: Fold) -> list[int] | None:
+        """Those in which anyone's provisional counts may have changed. None for all."""
+        changed = self._changed(since, timeline, fold, END_OF_TIME, [])
+        return None if changed is None else [minute for minute, _, _ in changed]
+
+    def _changed(
+        self, since: int, timeline: Timeline, fold: Fold, until: int, among: list[str] | None
+    ) -> list[tuple[int, int, list[str]]] | None:
         if not self._follows(fold):
             self._fold, self._stamps = weakref.ref(fold), []
         stamps, position = self._stamps, timeline.position
@@ -68,7 +80,7 @@ class ChangeFeed:
             del stamps[:-_NOTED_POSITIONS]
         known = since >= stamps[0]
         changed = fold.changed(self._stamp_at(since), until if known else 0, among, position)
-        return {minute: advertisers for minute, _, advertisers in changed if advertisers} if known else None
+        return changed if known else None
 
     def amended(self, since: int) -> list[Amended] | None:
         """For each cutover, the exact minutes that late events changed. None if the notes begin too late."""

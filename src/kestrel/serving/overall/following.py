@@ -26,7 +26,7 @@ from kestrel.serving.overall.asking import SLICE_BYTES, Cursor, rank
 from kestrel.serving.overall.joining import OPENING, as_json, check_size, join_marks, join_window, most_windows
 from kestrel.serving.overall.messages import FollowTotals, Names, Share, Totals
 from kestrel.serving.render import MESSAGE_END, Moment, Tally
-from kestrel.serving.rounds import until_update
+from kestrel.serving.rounds import UPDATE_S, until_update
 from kestrel.serving.stream import HEARTBEAT_S, LAST_HOUR, first_minute
 from kestrel.serving.tops import FULL_TOP_S, REVIEW_S
 from kestrel.serving.windows import check_kept
@@ -372,4 +372,4 @@ class NetworkStreams:
             del self._groups[key]
 
     def _shared_period_s(self) -> float:
-        return max(self._period_s(), GROUP_S * len(self._groups))
+        return max(UPDATE_S, self._period_s(), GROUP_S * len(self._groups))

@@ -67,7 +67,8 @@ async def _follow(node: Host, follow: FollowTotals) -> Totals:
         timeline = partition.timeline
         start = _start_of(partition, follow)
         edges = [*range(start, max(start, timeline.settings.first_unreached(timeline.time)) + 1)]
-        partition.state.feed.folded(timeline.position, timeline, source.fold_of(partition), 0, [])
+        # The feed can tell later changes only from a position at which it was asked.
+        partition.state.feed.folded_minutes(timeline.position, timeline, source.fold_of(partition))
         return _capture(partition, edges, False, follow.names, -1 if follow.whole else follow.since)
 
     # An open stream's updates wait for this. Only the blocks that are new since the last one have to be read.
@@ -89,7 +90,7 @@ def _provisional_changes(partition: Partition, follow: FollowTotals, is_current:
     if follow.whole or follow.since < feed.revised or follow.closed_until != timeline.closed_until:
         return None
     check_readable(timeline, start := _start_of(partition, follow), END_OF_TIME)
-    changed = feed.folded(follow.since, timeline, source.fold_of(partition), END_OF_TIME, None)
+    changed = feed.folded_minutes(follow.since, timeline, source.fold_of(partition))
     if changed is None or len(changed) * (1 + len(follow.names)) > ROWS_ON_LOOP:
         return None
     minutes, sums = (
