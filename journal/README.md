@@ -81,6 +81,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Backup and restore](backup.md)
 - [A restore takes the later orders, and waits for confirmation (bugs 950, 951 and 1007)](restoring-later-orders.md)
 - [Tokens after a restore](tokens-after-a-restore.md)
+- [Tokens for readers and agencies](readers-and-agencies.md)
 - [Levels: running beside the previous release](levels.md)
 - [Level 6](level-6.md)
 - [Writing only two levels](writing-two-levels.md)
@@ -122,6 +123,8 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Serving at the full load](serving-at-full-load.md)
 - [Spending freshness before refusing](spending-freshness.md)
 - [An exact top among millions of values](breakdown.md)
+- [Breakdowns by any field, over time, and with users](breakdowns-by-any-field.md)
+- [The whole network's counts](the-whole-networks-counts.md)
 - [The feed of changes](feed-of-changes.md)
 - [Dashboard](dashboard.md)
 - [The advertisers' page: dates, paper and phones](advertisers-page.md)

@@ -1,0 +1,49 @@
+# Breakdowns by any field, over time, and with users
+
+`breakdown --by country` was refused, and nothing could count different users.
+
+## Fields and windows
+
+Further fields are read by the parser of views, so a breakdown and a view can't disagree about a key. A filter is applied after the rules, since
+clicks that don't match still use up their user's cap.
+
+Windows could have been one more field of the key, in a single pass. But the top is that of the whole range, and the search among many values
+would have had to hold every window of every candidate. So a second pass counts only the listed rows, by *cell*: a window and a row.
+
+## Users
+
+A sketch such as HyperLogLog was out, since the number must be exact. 100 million users take 1.6 GB as hashes of 16 bytes, and a pass may hold 64 MiB.
+
+| Option | |
+|---|---|
+| 64-bit hashes | Two of 100 million collide in one answer of 4,000. That is not exact. |
+| Passes over ranges of hashes, in memory | 25 readings of the archive for 100 million |
+| Files on the gateway, one for each first byte of the hash | One reading. Ranges of hashes remain as the way out when 2 GiB don't suffice. |
+
+The first version found different pairs by sorting one word for each in NumPy, so as to need no C. The guess was 15 ns a pair. The three sorts, their gathers
+and their fresh memory took over 150 ns, so two small functions in C replaced them: one hashes into slices, and one runs a hash table over a slice.
+
+One core, 6 million events of one partition, 4.7 million users, in CPU-seconds of the jobs alone. DuckDB read the same files with one thread, in turn:
+
+| | Kestrel | DuckDB |
+|---|---|---|
+| By a field of the user's own | 0.53, 0.54 | 1.00, 0.96 |
+| By publisher, with users: sorting | 1.90, 1.87 | 2.07, 2.49 |
+| The same: hash tables | 0.69, 0.85 | 2.39, 2.63 |
+
+A third of the first is decompressing `extra`, and a third is parsing it. Only a column for each field would do much better.
+
+## On real nodes
+
+`python -m benchmarks.network scans --events 1e7` counts the CPU time of all three nodes, and checks each answer against DuckDB's. All were equal.
+The six cores were shared with other work, at a load average of 42 to 53. Breakdowns run at idle priority, so they took 6 to 28 s, and the nodes'
+heartbeats during that time are included:
+
+| | Kestrel | Less an idle cluster's | DuckDB |
+|---|---|---|---|
+| By country | 2.6, 3.1, 2.6 | 1.6, 1.5, 1.5 | 1.9, 1.8, 1.8 |
+| By publisher, with 8.9 million users | 6.3, 5.4, 4.4 | 4.2, 3.5, 3.7 | 5.2, 5.3, 5.3 |
+| By country, with users | 5.9, 9.3, 6.5 | 4.9, 6.0, 5.6 | 8.3, 7.6, 8.0 |
+
+So the jobs are 1.8 and 3 times as fast as DuckDB, and a whole cluster 1.2 to 1.7 times, once its idle work is left out. Pairs cross two nodes' loops on
+their way to the gateway's worker. 100 million users were not tried: tests reach the same paths with smaller limits.

@@ -1,0 +1,79 @@
+# The whole network's counts
+
+An analyst needed 60 calls for an hour of the network's totals by minute, and a network kept ClickHouse beside Kestrel for such
+questions. `all=true` had to answer them under the same promises, with no second way to count. The aims were a stream within 0.5 s at
+p99, a day by minute within 0.2 s, and 90 days by day within 1 s.
+
+## Exact minutes
+
+A partition's day of the standard load has 29 million rows: 20,000 campaigns in 1,440 minutes. One made-up block of that size, in CPU time:
+
+| Option | A day's totals by minute | Cost |
+|---|---|---|
+| Add up the totals by advertiser and minute, which large blocks already have | 138 ms, so 12 s for 90 days | None |
+| The same, remembered for each block | 4 ms once it is known. Every takeover, replay or idle worker forgets it. | A cache |
+| Store each minute's sum in the block | 8 ms at first, then 6 ms | 8 kB in 105 MB, and 0.3 s on top of the 2 s that writing it takes |
+
+Both are used. The second serves blocks of earlier releases, and those under 20,000 rows. The stored sum is one more entry among a block's
+totals, under a step that no earlier reader asks for, so the format's number stays. A test has 0.6.0 read such a block.
+
+**Versions.** A window's version must rise with anyone's amendment. The first idea was the highest version of the blocks that overlap it, which
+needs no reading. That falls when compaction splits a block whose rows lie far apart, and it rises at every merge, so that streams would resend whole days.
+So the same entry keeps each minute's highest mark, and a partition's version equals the highest of its advertisers'.
+
+## Open minutes
+
+Adding up 120,000 cells in 11 open minutes would read 58 MB for each update (an estimate). A tally's minute now keeps its own sums, for one more
+addition to a hot cache line for each event. That was not timed by itself. A listed advertiser's cells are still added up on demand, in C, so
+that only readers pay for them. A stream leaves a leader alone for 30 times as long as its update took, which bounds what a huge advertiser costs.
+
+## The top
+
+Each partition could send its own top with all their windows, in one round. With 64 partitions, that is 64 times the answer. So a read ranks
+first, with the code of a breakdown by advertiser, and then asks for the chosen names. The promises don't cover who is in a top, so the two rounds need
+not share a snapshot.
+
+## The stream
+
+The serving processes' cache is for one partition at one position, and its labels come from one timeline. Teaching it about sums over partitions
+would have put tests into the hottest path of all readers. The network's stream has a small copy of its own instead, shared by equal streams. Waiting for
+all partitions in each round was rejected, since one slow leader would then stop everyone's counts, and not only `as_of`.
+
+With ten readers on three nodes, 40,000 events/s and ten open minutes, in cores (four runs of 10 s each, in turn with none):
+
+| | Nodes' loops | All processes |
+|---|---|---|
+| No readers | 0.30 to 0.35 | 0.30 to 0.46 |
+| An update every 100 ms, for which the feed listed the changed advertisers | 0.49 to 0.51 | 0.64 to 0.74 |
+| Every 150 ms, and it lists only minutes | 0.40 to 0.44 | 0.51 to 0.61 |
+
+The longer period explains nearly all of that gain. What is left is one call for each partition, serving process and `top`. One message for each
+leading node, as other streams have, is the next step.
+
+## Beside the benchmark
+
+`python -m benchmarks.network load`, on a 32-core machine that other work kept overloaded throughout. Times are in seconds. These runs had updates every 100 ms.
+
+| Load; load average | Readers | The network's stream: p50; p99 | Other streams: p50; p99 | A day by minute: p50; worst | 90 days by day: p50; worst |
+|---|---|---|---|---|---|
+| 100,000 events/s; 83 | 10 | 0.15; 0.29 † | | 0.27; 0.50 | 0.14; 0.30 |
+| 400,000; 52 | 10 | 0.16; 0.51 † | 0.22; 1.23 | 0.19; 0.33 | 0.14; 0.44 |
+| 400,000; 52 | 0 | | 0.22; 3.19 | | |
+| 400,000; 93 | 10 | 0.37; 0.71 | 2.80; 7.24 | 0.57; 0.72 | 0.32; 0.61 |
+
+† Each probe waited for the one before, which understates stalls. The last run sent them on a schedule.
+
+So 90 days met their aim in every run. The other two aims are neither met nor refuted: the run without readers was itself six times over the limit. The
+history had only 25 s of the load spread over 90 days. Joining a day's parts from six partitions takes the gateway about 20 ms of CPU time.
+
+## Under faults
+
+The history check passed with seed 63: 150 s, nine faults, 563 reads and 4,403 messages of the network, 35 of them stale. Seed 64, with `--spread`, found
+no wrong answer in 123 reads and 3,742 messages, but failed `completion`. It had six shared cores at a load average near 100. Three advertisers' last
+breakdowns, evidence or logs were not read in time, though their final counts were. Starved workers are the likely cause, which was not proved.
+
+## Grafana
+
+Its times are any milliseconds. Its date formats can cut them to minutes, but that is easy to get wrong in each panel, and would drop the present minute.
+Rounding silently would hide mistakes from programs that bill. So `align=true` asks for it. The board's queries are tested against a cluster with a reader's
+token, and its one JSONata selector was run by hand. It has not been opened in Grafana.
