@@ -52,7 +52,7 @@ leading node, as other streams have, is the next step.
 
 ## Beside the benchmark
 
-`python -m benchmarks.network load`, on a 32-core machine that other work kept overloaded throughout. Times are in seconds. These runs had updates every 100 ms.
+`python -m benchmarks.network load`, on a 32-core machine that other work kept overloaded throughout. Times are in seconds. All but the last run had updates every 100 ms.
 
 | Load; load average | Readers | The network's stream: p50; p99 | Other streams: p50; p99 | A day by minute: p50; worst | 90 days by day: p50; worst |
 |---|---|---|---|---|---|
@@ -60,8 +60,9 @@ leading node, as other streams have, is the next step.
 | 400,000; 52 | 10 | 0.16; 0.51 † | 0.22; 1.23 | 0.19; 0.33 | 0.14; 0.44 |
 | 400,000; 52 | 0 | | 0.22; 3.19 | | |
 | 400,000; 93 | 10 | 0.37; 0.71 | 2.80; 7.24 | 0.57; 0.72 | 0.32; 0.61 |
+| 100,000, on six cores that other work shared | 10 | 0.41; 1.23 | 0.69; 16.3 | 0.55; 2.22 | 0.52; 0.86 |
 
-† Each probe waited for the one before, which understates stalls. The last run sent them on a schedule.
+† Each probe waited for the one before, which understates stalls. The last two runs sent them on a schedule. Neither of those carried its full load.
 
 So 90 days met their aim in every run. The other two aims are neither met nor refuted: the run without readers was itself six times over the limit. The
 history had only 25 s of the load spread over 90 days. Joining a day's parts from six partitions takes the gateway about 20 ms of CPU time.
