@@ -13,7 +13,7 @@ from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between, number_ranges, outline
 from kestrel.errors import Expired
-from kestrel.partition.partition import Partition
+from kestrel.partition.home import Home
 from kestrel.serving import source
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -140,7 +140,7 @@ async def rank(node: Host, request: RankAdvertisers) -> Ranked:
         return await with_new_snapshots(attempt)
 
 
-async def _add_counts(node: Host, partition: Partition, question: Question) -> Subtotal:
+async def _add_counts(node: Host, partition: Home, question: Question) -> Subtotal:
     """Of the timeline as it is now, with the provisional counts as they are while it is read."""
     timeline, start, end = partition.timeline, question.start, question.end
     timeline.check_counted(start, end)

@@ -29,7 +29,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.workers.fair import PROMPT, Haste
 
 if TYPE_CHECKING:
-    from kestrel.partition.partition import Partition
+    from kestrel.partition.home import Home
     from kestrel.workers.pool import Lane
 
 ROWS_ON_LOOP = 2000
@@ -78,13 +78,13 @@ async def _follow(node: Host, follow: FollowTotals) -> Totals:
     return msgspec.structs.replace(totals, is_current=is_current)
 
 
-def _start_of(partition: Partition, follow: FollowTotals) -> int:
+def _start_of(partition: Home, follow: FollowTotals) -> int:
     timeline = partition.timeline
     oldest = max(timeline.counts_floor, present_end(timeline.time) - most_windows(len(follow.names)))
     return max(first_minute(follow.start, timeline.counts_floor, timeline.time), oldest)
 
 
-def _provisional_changes(partition: Partition, follow: FollowTotals, is_current: bool, began: float) -> Totals | None:
+def _provisional_changes(partition: Home, follow: FollowTotals, is_current: bool, began: float) -> Totals | None:
     """None unless only the counts of open windows have changed, and few."""
     taken, timeline, feed = time.monotonic(), partition.timeline, partition.state.feed
     if follow.whole or follow.since < feed.revised or follow.closed_until != timeline.closed_until:
@@ -109,11 +109,11 @@ def _provisional_changes(partition: Partition, follow: FollowTotals, is_current:
     return Totals(source.watermark(partition, follow), windows, *state, taken - began, time.monotonic() - taken)
 
 
-def _live(partition: Partition, names: Names, start: int, end: int) -> dict[int, dict[Space, Integers]]:
+def _live(partition: Home, names: Names, start: int, end: int) -> dict[int, dict[Space, Integers]]:
     return source.fold_of(partition).counter.tallies.totals([*map(utf8, names)], start, end)
 
 
-def _capture(partition: Partition, edges: list[int], rollup: bool, names: Names, since: int = -1) -> Capture:
+def _capture(partition: Home, edges: list[int], rollup: bool, names: Names, since: int = -1) -> Capture:
     timeline, start, end = partition.timeline, edges[0], edges[-1]
     check_readable(timeline, start, end)
     low, high = max(start, timeline.exact_until), min(end, timeline.settings.first_unreached(timeline.time))
@@ -130,7 +130,7 @@ def _capture(partition: Partition, edges: list[int], rollup: bool, names: Names,
 
 async def _by_worker(
     node: Host,
-    partition: Partition,
+    partition: Home,
     read: source.Read,
     lane: Lane,
     capture: Callable[[], Capture],
