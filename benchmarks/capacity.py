@@ -5,6 +5,7 @@
 
 The nodes get the first three of this process's cores, and the generator the rest. The nodes come from --checkout, and
 the generator from here, so that every version is measured alike. Other flags go to `kestrel bench`.
+It measures 90 s with late events, and begins 15 s before a closing, so that it meets two. --quick meets one, in 30 s.
 The rate is *carried*, and the exit status 0, if every count is right and freshness p99 is under a second.
 """
 
@@ -38,9 +39,8 @@ SHAPES = {
     "fat": "--batch 33 --senders 3000 --extra-bytes 900",
     "tiny": "--batch 2 --senders 3000",
 }
-_SHORT_RUN = (
-    "--history 0 --no-replay --start-at now --warm-up 10s --duration 15s --settle 25s --give-up 3s --too-late 0"
-)
+_RUN = "--history 0 --no-replay --warm-up 10s --settle 25s --give-up 3s"
+_LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 20
 _START_S = 60
 
 
@@ -60,7 +60,7 @@ def add_cluster_flags(parser: argparse.ArgumentParser) -> None:
 
 
 @contextmanager
-def three_nodes(args: argparse.Namespace, lateness: str = "10s") -> Iterator[Nodes]:
+def three_nodes(args: argparse.Namespace, lateness: str = f"{_LATENESS_S}s") -> Iterator[Nodes]:
     """Also moves this process off the nodes' cores."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= args.cores:
@@ -113,6 +113,12 @@ def _is_healthy(url: str) -> bool:
     return False
 
 
+def _next_start() -> int:
+    """Leaves the generator time to start and warm up."""
+    earliest = math.ceil(time.time()) + _READY_S
+    return earliest + (_LATENESS_S - _BEFORE_CLOSING_S - earliest) % 60
+
+
 def _start_of(log: str) -> int | None:
     """The second in which the measured time began."""
     found = re.search(r"measuring for .* from (\S+)", log)
@@ -126,12 +132,14 @@ def main() -> int:
     parser.add_argument("rate", type=int, help="events a second")
     parser.add_argument("--shape", choices=SHAPES, default="standard")
     parser.add_argument("--out", type=Path, help="append all the figures to this file, as a line of JSON")
+    parser.add_argument("--quick", action="store_true", help="measure 30 s, which overstates capacity")
     add_cluster_flags(parser)
     args, bench_flags = parser.parse_known_args()
     with three_nodes(args) as nodes:
         command = [sys.executable, "-m", "kestrel", "bench", "--json", f"--url={','.join(nodes.urls)}"]
         command += [f"--rate={args.rate}", f"--processes={len(os.sched_getaffinity(0))}"]
-        command += [*(f"--pid={pid}" for pid in nodes.pids), *f"{_SHORT_RUN} {SHAPES[args.shape]}".split()]
+        command += [*(f"--pid={pid}" for pid in nodes.pids), *f"{_RUN} {SHAPES[args.shape]}".split()]
+        command += [f"--start-at={_next_start() * 1000}", f"--duration={30 if args.quick else 90}s"]
         environment = os.environ | {"KESTREL_TOKEN": nodes.token}
         bench = subprocess.run([*command, *bench_flags], env=environment, capture_output=True, text=True)
     if not bench.stdout:
