@@ -26,8 +26,9 @@ The tests are in `tests/billing/test_budgets.py`, and that of 1434 in `tests/upg
 
 ## What is left
 
-Bug 1437: expired minutes are kept by the days of the zones that were in use then. So a daily budget in a new zone, on a day that has partly expired, may count more
-minutes than its day has. It then bills too little, by 0.57 in one run. `docs/budgets.md` states this limit.
+Bug 1437: expired minutes are kept by the days of the zones that were in use then. So a daily budget in a new zone, on a day that has partly expired, counted more
+minutes than its day has, and billed too little, by 0.57 in one run. It is now refused with 410, unless every zone that the advertiser has had since has its midnight there too.
+Looking in the books for an entry that spans the midnight would refuse less, but would miss a filing that is under way. Keeping every quarter of an hour would cost 96 times the entries.
 
 ## A wrong guess
 

@@ -159,8 +159,7 @@ def read_latest(store: FileStore, books: View, end: int) -> list[Spent]:
 def resume(plan: Plan, spent: Sequence[Spent], minute: int) -> Balances:
     """The balances at a minute, if nothing has cost anything between `spent` and it.
 
-    A zone that was first used after those minutes expired may begin its day within one of them. That one then counts
-    whole, so that the budget is never exceeded.
+    No day that a budget counts begins within one of them: `revise_budgets` refuses such a budget.
     """
     balances = no_balances(plan)
     balances.turn_to(minute, plan.at(minute))

@@ -270,8 +270,16 @@ def _require_whole_day(before: Plan | None, order: Order, zone: str, now: int, f
         return
     start, end = day_of(order.start, zone)
     is_billable = before.tariff.priced_from < floor and (before.tariff.opened or 0) < floor
-    if start < floor and is_billable and not is_kept_for_all(floor, now) and not before.at(start).limits:
+    is_kept = is_kept_for_all(floor, now) or before.at(start).limits
+    if start < floor and is_billable and not (is_kept and _is_cut_at(before, start, order.start, zone)):
         raise Expired(
             f"a daily budget counts its whole day, and the minutes before {format_minute(floor)} have expired; "
             f"date it from {format_minute(end)} or later"
         )
+
+
+def _is_cut_at(plan: Plan, midnight: int, minute: int, zone: str) -> bool:
+    """Whether expired minutes were kept apart at the midnight that begins this minute's day in the zone."""
+    return any(own.zone == zone for own in plan.at(minute).limits.values()) or all(
+        day_of(midnight, each)[0] == midnight for each in plan.tariff.zones_since(midnight)
+    )

@@ -79,6 +79,11 @@ class Tariff:
         """All that it has had."""
         return {revision.rates.tz for revision in self.revisions}
 
+    def zones_since(self, minute: int) -> set[str]:
+        """Those that it has had since that time."""
+        later = sum((revision.set_at or 0) >= minute * MINUTE_MS for revision in self.revisions)
+        return {revision.rates.tz for revision in self.revisions[-later - 1 :]}
+
     @property
     def priced_from(self) -> int:
         return 0 if self.at(0).has_prices else self._starts[1]
