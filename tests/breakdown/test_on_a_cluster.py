@@ -182,17 +182,25 @@ def test_it_waits_for_its_budget_shows_progress_and_stops_when_its_client_leaves
         assert cluster.get("/v1/breakdown", query, node=0).status == 429
         assert ask(cluster, {**query, "by": "advertiser"}, node=0)["rows"][0]["impressions"] == 1
     expired = {**query, "from": "2020-01-01T00:00:00Z"}
-    wait_until(lambda: cluster.get("/v1/breakdown", expired, node=0).status == 410, "the breakdowns to end")
+
+    def are_running(count: int) -> bool:
+        return f"kestrel_http_running_requests {count + 1}.0".encode() in cluster.get("/metrics", node=0).body
+
+    def wait_for_all_to_end(seconds: float) -> None:
+        """One free place is not enough: those that still run would have some of the next ones refused."""
+        wait_until(lambda: are_running(0), "the breakdowns to end", seconds)
+        assert cluster.get("/v1/breakdown", expired, node=0).status == 410
+
+    wait_for_all_to_end(60)
     for version in "1.1", "1.0":  # Without progress, nothing is written that would show that the client has left.
         with contextlib.ExitStack() as clients:
             for _ in range(limits.BREAKDOWNS):
                 client = clients.enter_context(socket.create_connection((address.hostname, address.port), 60))
                 client.sendall(head.replace(b"&progress=true HTTP/1.1", f" HTTP/{version}".encode()))
             # A probe that came first would take one of their places.
-            running = f"kestrel_http_running_requests {limits.BREAKDOWNS + 1}.0".encode()
-            wait_until(lambda running=running: running in cluster.get("/metrics", node=0).body, "them to arrive")
+            wait_until(lambda: are_running(limits.BREAKDOWNS), "them to arrive")
             wait_until(lambda: cluster.get("/v1/breakdown", expired, node=0).status == 429, "them to begin")
-        wait_until(lambda: cluster.get("/v1/breakdown", expired, node=0).status == 410, "the breakdowns to end", 30)
+        wait_for_all_to_end(30)
 
 
 def test_it_goes_on_past_a_node_that_is_paused_or_dead(history: History) -> None:
