@@ -38,6 +38,14 @@ def host_of(text: str, setting: str) -> str:
     raise Invalid(f"{setting} must be a host name or an IP address, with no scheme or port, not {text!r}")
 
 
+def is_loopback(host: str) -> bool:
+    try:
+        found = socket.getaddrinfo(host, None)
+    except (OSError, UnicodeError):
+        return False
+    return all(ipaddress.ip_address(address[0]).is_loopback for *_, address in found)
+
+
 def certified_name(host: str) -> str:
     """Certificates hold a name without its final dot (RFC 6066, section 3), and an address without its zone."""
     return host.removesuffix(".").partition("%")[0]

@@ -6,6 +6,7 @@ If the cluster loses events, as in a restore, this goes back and sends them agai
 examples:
   kestrel consume --brokers kafka1:9092,kafka2:9092 --topic ad-events --group kestrel
   kestrel consume --brokers kafka1:9092 --topic clicks --group kestrel --set type=click --map campaign=line_item
+  kestrel consume --brokers kafka1:9092 --topic avro-events --group kestrel --schema-registry http://registry:8081
 """
 
 import argparse
@@ -42,6 +43,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--topic", required=True, help="a name, or a pattern that begins with ^")
     add("--group", required=True, help="the consumer group; a new one starts at the earliest offset")
     add("--kafka-config", type=Path, metavar="FILE", help="more settings for librdkafka, as KEY=VALUE lines")
+    add = parser.add_argument_group("Avro and Protobuf").add_argument
+    add("--schema-registry", metavar="URL", help="has the schemas of messages with a registry's framing")
+    add("--proto", type=Path, metavar="FILE", help="the .proto file of Protobuf messages without framing")
+    add("--message", metavar="NAME", help="their type in that file")
     options.add_cluster(parser)
     files.add_mapping(parser, "for messages without ids: make them from each message and its place in Kafka")
     add = parser.add_argument_group("the run").add_argument
@@ -74,9 +79,15 @@ def _read_settings(path: Path | None) -> dict[str, str]:
 
 
 async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: Rejects) -> None:
+    from kestrel.loading.formats import Formats
     from kestrel.loading.kafka import Topic
+    from kestrel.loading.registry import Registry
     from kestrel.loading.relay import Relay
 
+    if bool(args.proto) != bool(args.message):
+        raise Invalid("--proto and --message go together: the .proto file, and the messages' type in it")
+    registry = Registry(args.schema_registry) if args.schema_registry else None
+    formats = Formats(registry, (args.proto, args.message) if args.proto else None)
     # Types may be added while this runs, so only the cluster can say which it has.
     mapping = dataclasses.replace(files.mapping_of(args), added_types=None)
     every_s = parse_duration(args.report_every, "--report-every") / 1000
@@ -88,7 +99,7 @@ async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: 
     async with AsyncClient(access) as client, contextlib.AsyncExitStack() as cleanup:
         topic = Topic(args.topic, settings)
         cleanup.push_async_callback(topic.close)
-        relay = Relay(topic, client.transport, mapping, rejects, args.concurrency, note)
+        relay = Relay(topic, client.transport, mapping, rejects, args.concurrency, note, formats)
         async with task_group() as tasks:
             relaying = tasks.create_task(relay.run(stop))
             while not relaying.done():

@@ -28,6 +28,7 @@ COMMANDS = {
     "send": ("kestrel.cli.send", "send the events in a file"),
     "import": ("kestrel.cli.load", "load history from files, and wait until it is counted"),
     "consume": ("kestrel.cli.consume", "send the events of a Kafka topic"),
+    "collect": ("kestrel.cli.collect", "count impressions and clicks from browsers, by signed tracking links"),
     "counts": ("kestrel.cli.counts", "show or follow an advertiser's counts"),
     "breakdown": ("kestrel.cli.breakdown", "count events by publisher, address, user or advertiser"),
     "export": ("kestrel.cli.export", "write counts as CSV, JSON or Parquet"),

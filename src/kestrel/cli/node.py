@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import faulthandler
 import gc
-import ipaddress
 import os
 import resource
 import signal
@@ -26,7 +25,7 @@ from kestrel.cli import archives, launching
 from kestrel.cluster.config import NodeConfig, Role, TlsFiles, etcd_location
 from kestrel.cluster.secret_files import read_secrets
 from kestrel.errors import Invalid
-from kestrel.hosts import EVERYWHERE, host_of
+from kestrel.hosts import EVERYWHERE, host_of, is_loopback
 from kestrel.logs import start_logging
 from kestrel.net.certificates import is_for_another_host
 from kestrel.node.supervisor import LIFELINE
@@ -140,7 +139,7 @@ def _roles(text: str) -> frozenset[Role]:
 def _tls(args: argparse.Namespace, host: str, advertise: str) -> TlsFiles | None:
     paths = args.tls_cert, args.tls_key, args.tls_ca
     if not any(paths):
-        if not (args.plaintext or _is_loopback(host)):
+        if not (args.plaintext or is_loopback(host)):
             raise Invalid(
                 f"listening on {host or 'every address'} without TLS would show tokens and events to the network. "
                 "Configure TLS, or on a trusted network give --plaintext (`plaintext = true` in a machine's file)"
@@ -161,14 +160,6 @@ def _tls(args: argparse.Namespace, host: str, advertise: str) -> TlsFiles | None
             "Set --advertise (`advertise` in a machine's file) to a name or address that the certificate holds"
         )
     return files
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        found = socket.getaddrinfo(host, None)
-    except (OSError, UnicodeError):
-        return False
-    return all(ipaddress.ip_address(address[0]).is_loopback for *_, address in found)
 
 
 def _prepare_process(name: str, level: str) -> None:

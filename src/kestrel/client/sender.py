@@ -26,7 +26,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from inspect import currentframe
-from itertools import chain
+from itertools import chain, takewhile
 from pathlib import Path
 from traceback import walk_stack
 from typing import Self, TypedDict
@@ -169,6 +169,16 @@ class AsyncSender:
             waiting = sum(backlog.count for backlog in self._owed) - self._pending_count - self._copied_count
             return SenderStats(waiting, self._pending_count, self._saved, self._rejected, self._resent)
 
+    @property
+    def obstacle(self) -> Exception | None:
+        """Why the last request left events over."""
+        return self._obstacle
+
+    @property
+    def failure(self) -> BaseException | None:
+        """Why it has stopped sending, if it has."""
+        return self._failure
+
     def offer(self, event: Event) -> bool:
         """Takes the event unless the buffer is full. Never waits, and is safe from any thread."""
         check_process(self._process)
@@ -178,11 +188,28 @@ class AsyncSender:
                 raise KestrelError("this sender is closed")
             if self._failure is not None:
                 raise self._failure
-            size = self._fresh.size + self._retries.size + self._refused.size + self._held.size + self._deferred.size
-            if size and size + len(encoded) > self._buffer_bytes:
-                return False
-            self._fresh.add(encoded)
-            return True
+            return self._add_if_room(encoded)
+
+    def _add_if_room(self, encoded: bytes) -> bool:
+        size = self._fresh.size + self._retries.size + self._refused.size + self._held.size + self._deferred.size
+        if size and size + len(encoded) > self._buffer_bytes:
+            return False
+        self._fresh.add(encoded)
+        return True
+
+    async def put_while_room(self, lines: list[bytes]) -> int:
+        """Takes events, each a line of JSON, until the disk queue is full. Returns their number after one sync.
+
+        A sender that has stopped still takes them, for the next sender of its queue.
+        """
+        failures = self._syncs.failures
+        with self._lock:
+            if self.closed:
+                raise KestrelError("this sender is closed")
+            taken = sum(1 for _ in takewhile(self._add_if_room, lines))
+        if taken:
+            await self._syncs.wait(failures)
+        return taken
 
     async def put(self, event: Event, timeout: float | None = None) -> None:
         """Takes the event, and syncs it if there is a disk queue. Raises BufferFull if no room comes in time."""

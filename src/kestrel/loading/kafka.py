@@ -68,6 +68,14 @@ class Stretch:
     """Its first offset, if it is the first since the partition was assigned or rewound."""
     generation: int = 0
     """Rises with each of those. What was read in an earlier one must not be committed."""
+    decoded: list[bytes] | None = None
+    """Each message as JSON, if some may be Avro or Protobuf."""
+    flaws: dict[int, str] = field(default_factory=dict)
+    """By index, why a message could not be decoded."""
+
+    @property
+    def values(self) -> list[bytes]:
+        return [message.value() or b"" for message in self.messages] if self.decoded is None else self.decoded
 
 
 class Commit(NamedTuple):

@@ -19,7 +19,7 @@ from kestrel.loading.measures import mapped_messages
 from kestrel.loading.rows import Events, lines_of
 
 SEARCHED_MESSAGES = 10_000
-_FRAME_BYTES = 5
+FRAME_BYTES = 5
 _BOM = "\ufeff".encode()
 _STRING = rb'"(?:[^"\\]++|\\.)*+"'
 _is_like_json = re.compile(rb'[{[].*[}\]]|(?:\[\s*)?\{\s*"[^\0-\x08].*|null', re.DOTALL).fullmatch
@@ -50,11 +50,11 @@ def is_binary(value: bytes) -> bool:
 
 
 def _is_framed(value: bytes) -> bool:
-    return value[:1] == b"\0" and len(value) > _FRAME_BYTES
+    return value[:1] == b"\0" and len(value) > FRAME_BYTES
 
 
 def _text(value: bytes) -> bytes:
-    return value[_FRAME_BYTES * _is_framed(value) :].removeprefix(_BOM).strip()
+    return value[FRAME_BYTES * _is_framed(value) :].removeprefix(_BOM).strip()
 
 
 def _texts(value: bytes) -> list[bytes]:

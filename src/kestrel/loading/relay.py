@@ -35,11 +35,12 @@ from kestrel.client.witness import Witness, read_marks
 from kestrel.errors import Invalid, KestrelError
 from kestrel.limits import EVENTS_IN_BODY, MIB
 from kestrel.loading.deferring import Deferring
+from kestrel.loading.formats import Formats
 from kestrel.loading.kafka import Commit, Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import with_measured_fields
-from kestrel.loading.messages import Gate, is_binary, to_events
+from kestrel.loading.messages import Gate, to_events
 from kestrel.loading.offsets import UNREADABLE_MESSAGES, Offsets
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
@@ -153,22 +154,6 @@ def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> l
     return names
 
 
-def _cut_at_binary(stretches: dict[Partition, Stretch]) -> Invalid | None:
-    """Ends each stretch before a message that is not JSON. Its events can't be read, so it must stay uncommitted."""
-    error = None
-    for key, stretch in stretches.items():
-        for index, message in enumerate(stretch.messages):
-            if is_binary(message.value() or b""):
-                stretch.messages, stretch.following = stretch.messages[:index], message.offset() or 0
-                error = Invalid(
-                    f"offset {stretch.following} of {key} has a schema registry's framing around Avro or Protobuf, and "
-                    "only JSON can be read; it is not committed. Produce its events again as JSON, and move the "
-                    "group's offset past it"
-                )
-                break
-    return error
-
-
 def _fits(piece: _Piece, size: int, count: int) -> bool:
     """Into a request that has this many bytes and events."""
     return size + len(piece.ndjson) <= BODY_BYTES and count + len(piece.sources) <= EVENTS_IN_BODY
@@ -183,12 +168,13 @@ class Relay:
         rejects: Rejects,
         concurrency: int,
         warn: Callable[[str], None],
+        formats: Formats | None = None,
     ) -> None:
         self.totals = Totals()
         self.paused = False
         self.gate = Gate(mapping)
         self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
-        self._concurrency, self._warn = concurrency, warn
+        self._concurrency, self._warn, self._formats = concurrency, warn, formats or Formats()
         self._lacks_fields = mapping.may_drop_keys
         """Flags must not drop a key that a sum or view reads, so messages wait until those are known."""
         self._piles: dict[Partition, deque[_Piece]] = {}
@@ -278,12 +264,12 @@ class Relay:
             lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
             self.paused = lacks_cluster or (bool(held) and self._lacks_fields) or not self._has_room()
             stretches = await self._topic.poll(self.paused)
-            error = _cut_at_binary(stretches) or self._topic.unreadable
+            error = await self._formats.decode(stretches) or self._topic.unreadable
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
             for key, each in stretches.items():
                 if each.began_at >= 0:
                     self._offsets[key] = Offsets(each.generation, each.began_at)
-            self.gate.add(message.value() or b"" for each in stretches.values() for message in each.messages)
+            self.gate.add(value for each in stretches.values() for value in each.values)
             held += stretches.items()
             if held and self._mapping.make_ids and self._topic.cluster is None:
                 await self._topic.learn_cluster(held[0][0].topic)
@@ -304,11 +290,11 @@ class Relay:
     ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
         """All partitions in one call, since a call costs as much as some hundred messages."""
         messages = [message for _, stretch in stretches for message in stretch.messages]
-        values = [message.value() or b"" for message in messages]
+        values = [value for _, stretch in stretches for value in stretch.values]
         names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
         events = to_events(values, self._mapping, names)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
-        pieces, spans = [], []
+        pieces, spans, found = [], [], [*events.rejects]
         starts = events.lines.searchsorted(edges)
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
@@ -318,9 +304,10 @@ class Relay:
             pieces += [_Piece(span, bytes(each.ndjson), stretch, each.lines) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
-        owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
+            found += [Reject(first + index, reason, "") for index, reason in stretch.flaws.items()]
+        owners = np.searchsorted(edges, [reject.line for reject in found], "right") - 1
         rejects = []
-        for owner, reject in zip(owners.tolist(), events.rejects, strict=True):
+        for owner, reject in zip(owners.tolist(), found, strict=True):
             spans[owner].has_invalid[reject.line - edges[owner]] = True
             rejects.append((spans[owner].partition, messages[reject.line], reject.reason))
         return pieces, rejects
@@ -434,8 +421,8 @@ class Relay:
             self._unreadable = Invalid(
                 f"none of {UNREADABLE_MESSAGES:,} messages in a row, from offset {offsets.invalid_from} of "
                 f"{span.partition}, has a valid event, so they are not committed; {self._rejects.path} says why. "
-                "Only JSON can be read, not Avro or Protobuf. Mend the flags, or produce their events again and move "
-                "the group's offset past them"
+                "Avro or Protobuf needs --schema-registry or --proto. Mend the flags, or produce their events again "
+                "and move the group's offset past them"
             )
 
     def _offsets_of(self, span: _Span) -> Offsets | None:
@@ -464,7 +451,7 @@ class Relay:
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
         is_repeat, self._last_rejected = message is self._last_rejected, message
-        content = "" if is_repeat else (message.value() or b"").decode(errors="backslashreplace")
+        content = "" if is_repeat else self._formats.content(message.value() or b"")
         self._add_reject(partition, Reject(message.offset() or 0, reason, content))
 
     def _add_reject(self, partition: Partition, reject: Reject) -> None:

@@ -1,0 +1,249 @@
+"""The collector's HTTP/1.1 server. llhttp parses the requests, and this file limits their size, time and number."""
+
+import asyncio
+import socket
+import ssl
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from contextlib import suppress
+from email.utils import formatdate
+from http import HTTPStatus
+from typing import cast
+
+import httptools
+
+from kestrel.collect.hits import Answer, Request, text_answer
+from kestrel.limits import KIB
+
+HEAD_BYTES = 32 * KIB
+BODY_BYTES = 64 * KIB
+"""What `sendBeacon` can send. Bodies are read and dropped."""
+REQUEST_S = 10.0
+"""For a new connection's handshake and first request, and for each later request from its first byte."""
+IDLE_S = 75.0
+"""Longer than the 60 s for which load balancers keep a connection."""
+PIPELINED = 64
+"""A connection is not read while this many of its requests wait for their answers."""
+CONNECTIONS = 16_000
+_SLICE_BYTES = 2 * KIB
+"""The parser is fed this much at a time, and limits are checked in between."""
+_ACCEPTS_IN_A_ROW = 64
+_STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n".encode() for each in HTTPStatus}
+_COMMON = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
+
+
+class Exchange:
+    """One request's place in its connection's order of answers."""
+
+    __slots__ = ("_connection", "_headers", "_is_head", "response")
+
+    def __init__(self, connection: "Connection", is_head: bool, headers: bytes) -> None:
+        self._connection, self._is_head, self._headers = connection, is_head, headers
+        self.response = b""
+
+    def answer(self, answer: Answer) -> None:
+        status, headers, body = answer
+        length = b"" if status == 204 else b"Content-Length: %d\r\n" % len(body)
+        parts = _STATUS_LINES[status], self._connection.server.headers, self._headers, headers, length, b"\r\n"
+        self.response = b"".join(parts) + (b"" if self._is_head else body)
+        self._connection.advance()
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, server: "Server", client: socket.socket, peer: str) -> None:
+        self.server, self._socket, self._peer = server, client, peer
+        self.deadline = server.now + REQUEST_S
+        self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
+        """None once no more requests are taken."""
+        self._transport: asyncio.Transport | None = None
+        self._exchanges: deque[Exchange] = deque()
+        self._unread = memoryview(b"")
+        self._target = b""
+        self._headers: dict[bytes, bytes] = {}
+        self._room, self._is_in_body = HEAD_BYTES, False
+        self._is_between_requests = self._is_advancing = self._is_paused = self._is_blocked = self._has_ended = False
+
+    @property
+    def is_waiting_for_answer(self) -> bool:
+        return bool(self._exchanges)
+
+    def finish(self) -> None:
+        self._parser = None
+        self.advance()
+
+    def drop(self) -> None:
+        self.server.forget(self)
+        if self._transport:
+            self._transport.abort()
+        else:
+            with suppress(OSError):  # This ends its handshake.
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(16 * KIB)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._parser = None
+        self.server.forget(self)
+
+    def data_received(self, data: bytes) -> None:
+        if self._parser:
+            self._unread = memoryview(bytes(self._unread) + data if self._unread else data)
+            self.advance()
+
+    def eof_received(self) -> bool:
+        """A client may close its half and still read the answers. TLS has no such half."""
+        self._has_ended = True
+        self.advance()
+        return self.server.tls is None
+
+    def pause_writing(self) -> None:
+        self._is_blocked = True
+
+    def resume_writing(self) -> None:
+        self._is_blocked = False
+        self.advance()
+
+    def advance(self) -> None:
+        """Sends the answers that are ready, in order, and parses what there is room for."""
+        if self._is_advancing or (transport := self._transport) is None:
+            return
+        self._is_advancing, exchanges = True, self._exchanges
+        while not transport.is_closing():
+            if exchanges and exchanges[0].response:
+                transport.write(exchanges.popleft().response)
+            elif self._parser and self._unread and len(exchanges) < PIPELINED and not self._is_blocked:
+                self._parse_slice(self._parser)
+            else:
+                self._pace(transport)
+                break
+        self._is_advancing = False
+
+    def _pace(self, transport: asyncio.Transport) -> None:
+        if self._parser is None or (self._has_ended and not self._unread):
+            if not self._exchanges:
+                transport.close()
+        elif self._is_paused != bool(self._unread) and not self._has_ended:
+            self._is_paused = not self._is_paused
+            transport.pause_reading() if self._is_paused else transport.resume_reading()
+
+    def _parse_slice(self, parser: httptools.HttpRequestParser) -> None:
+        data, self._unread = self._unread[:_SLICE_BYTES], self._unread[_SLICE_BYTES:]
+        self._room -= len(data)
+        if self._is_between_requests:
+            self._is_between_requests, self.deadline = False, self.server.now + REQUEST_S
+        try:
+            parser.feed_data(data)
+        except httptools.HttpParserUpgrade:
+            pass  # Its request has been taken as the connection's last.
+        except httptools.HttpParserCallbackError:
+            self._refuse(500, "the collector failed; its log says why")
+            self.server.report()
+        except httptools.HttpParserError:
+            self._refuse(400, "this is not HTTP/1.1")
+        if self._room < 0:
+            self._refuse(413 if self._is_in_body else 431, "the request is too large")
+
+    def _refuse(self, status: int, text: str) -> None:
+        if self._parser:
+            self._parser = None
+            self._exchanges.append(exchange := Exchange(self, False, b"Connection: close\r\n"))
+            exchange.answer(text_answer(status, text))
+
+    def on_url(self, part: bytes) -> None:
+        self._target += part
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        name = name.lower()
+        self._headers[name] = self._headers[name] + b"," + value if name in self._headers else value
+
+    def on_headers_complete(self) -> None:
+        self._room, self._is_in_body = BODY_BYTES + 2 * _SLICE_BYTES, True  # Chunks' framing needs room too.
+
+    def on_message_complete(self) -> None:
+        if (parser := self._parser) is None:
+            return
+        request = Request(parser.get_method(), self._target, self._headers, self._peer)
+        self._target, self._headers = b"", {}
+        self._room, self._is_in_body = HEAD_BYTES, False
+        self._is_between_requests, self.deadline = True, self.server.now + IDLE_S
+        self.server.note_use(self)
+        if not parser.should_keep_alive() or parser.should_upgrade() or parser.get_http_version() != "1.1":
+            self._parser = None
+        exchange = Exchange(self, request.method == b"HEAD", b"" if self._parser else b"Connection: close\r\n")
+        self.server.handle(request, exchange)
+        self._exchanges.append(exchange)
+
+
+class Server:
+    def __init__(
+        self,
+        listener: socket.socket,
+        tls: ssl.SSLContext | None,
+        handle: Callable[[Request, Exchange], None],
+        report: Callable[[], None],
+        most_connections: int = CONNECTIONS,
+    ) -> None:
+        """`handle` answers each exchange, at once or later. `report` is called amid an exception that it raised."""
+        self.tls, self.handle, self.report = tls, handle, report
+        self._listener, self._most_connections = listener, most_connections
+        self._connections: OrderedDict[Connection, None] = OrderedDict()
+        """The one whose last request is oldest comes first."""
+        self._opening: set[asyncio.Task[None]] = set()
+        self._read_clocks()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._listener.setblocking(False)
+        try:
+            while True:
+                loop.add_reader(self._listener.fileno(), self._accept)
+                await asyncio.sleep(1)
+                self._read_clocks()
+                for connection in [each for each in self._connections if each.deadline < self.now]:
+                    if not connection.is_waiting_for_answer:
+                        connection.drop()
+        finally:
+            loop.remove_reader(self._listener.fileno())
+
+    def close(self) -> None:
+        """Takes no more requests. Each connection ends once it has its answers."""
+        for connection in [*self._connections]:
+            connection.finish()
+
+    def note_use(self, connection: Connection) -> None:
+        if connection in self._connections:
+            self._connections.move_to_end(connection)
+
+    def forget(self, connection: Connection) -> None:
+        self._connections.pop(connection, None)
+
+    def _read_clocks(self) -> None:
+        self.now = time.monotonic()
+        self.headers = b"Date: %b\r\n%b" % (formatdate(usegmt=True).encode(), _COMMON)
+
+    def _accept(self) -> None:
+        """At the limit, the quietest connection makes room, so that idle ones can't lock visitors out."""
+        for _ in range(_ACCEPTS_IN_A_ROW):
+            try:
+                client, (peer, *_rest) = self._listener.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError:  # The system is out of descriptors or memory. `run` tries again within a second.
+                asyncio.get_running_loop().remove_reader(self._listener.fileno())
+                return
+            if len(self._connections) >= self._most_connections:
+                next(iter(self._connections)).drop()
+            connection = Connection(self, client, peer.removeprefix("::ffff:") if "." in peer else peer)
+            self._connections[connection] = None
+            self._opening.add(task := asyncio.create_task(self._open(connection, client)))
+            task.add_done_callback(self._opening.discard)
+
+    async def _open(self, connection: Connection, client: socket.socket) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, client, ssl=self.tls)
+        except OSError:
+            connection.connection_lost(None)
+            client.close()

@@ -1,0 +1,148 @@
+"""Reads Protobuf messages with Google's library, and compiles their schemas with its `protoc`.
+
+`json_format.MessageToDict` takes four times as long, and writes 64-bit integers as text.
+"""
+
+import subprocess
+import tempfile
+from collections.abc import Callable
+from functools import cache
+from operator import attrgetter, methodcaller
+from pathlib import Path, PurePosixPath
+from typing import Any
+
+from google.protobuf import json_format
+from google.protobuf.descriptor import Descriptor, FieldDescriptor, FileDescriptor
+from google.protobuf.descriptor_pb2 import FileDescriptorSet
+from google.protobuf.descriptor_pool import DescriptorPool
+from google.protobuf.message_factory import GetMessageClass
+
+from kestrel.errors import Invalid
+from kestrel.loading.floats import as_written
+from kestrel.loading.registry import Schema
+from kestrel.python import python_module
+
+_MAIN = "kestrel-schema.proto"
+Convert = Callable[[Any], Any]
+
+
+def plain_reader(path: Path, name: str) -> Callable[[bytes], object]:
+    """For messages without framing. Imports are found beside the file, or in a folder above it."""
+    path = path.resolve(strict=True)
+    file = _compile(path.name, [*path.parents])
+    for each in name.lstrip("."), f"{file.package}.{name}":
+        try:
+            return _reader(file.pool.FindMessageTypeByName(each))
+        except KeyError:
+            continue
+    raise Invalid(f"{path} has no message {name}; it has {', '.join(file.message_types_by_name) or 'none'}")
+
+
+def framed_reader(schema: Schema) -> Callable[[bytes], object]:
+    """Such a message begins with the place of its type in the schema: a count, and that many indexes."""
+    with tempfile.TemporaryDirectory() as folder:
+        for name, text in (*schema.references.items(), (_MAIN, schema.text)):
+            if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+                raise Invalid(f"it imports {name!r}, which is not a relative path")
+            (path := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text, "utf-8")
+        file = _compile(_MAIN, [Path(folder)])
+
+    @cache
+    def reader_at(*indexes: int) -> Callable[[bytes], object]:
+        choices = [*file.message_types_by_name.values()]
+        for index in indexes:
+            kind = choices[index]
+            choices = [each for each in kind.nested_types if not each.GetOptions().map_entry]
+        return _reader(kind)
+
+    def read(data: bytes) -> object:
+        if data[0] == 0:
+            return reader_at(0)(data[1:])
+        count, at = _varint(data, 0)
+        indexes = []
+        for _ in range(count):
+            index, at = _varint(data, at)
+            indexes.append(index)
+        return reader_at(*indexes)(data[at:])
+
+    return read
+
+
+def _varint(data: bytes, start: int) -> tuple[int, int]:
+    """A number in zigzag form that is not negative, and where it ends."""
+    value = 0
+    for place, byte in enumerate(data[start : start + 5]):
+        value |= (byte & 0x7F) << 7 * place
+        if byte < 0x80 and not value & 1:
+            return value >> 1, start + place + 1
+    raise ValueError("it does not begin with the indexes of its type")
+
+
+def _compile(name: str, folders: list[Path]) -> FileDescriptor:
+    with tempfile.TemporaryDirectory() as scratch:
+        flags = (
+            *(f"--proto_path={each}" for each in folders),
+            "--include_imports",
+            f"--descriptor_set_out={scratch}/set",
+        )
+        command = python_module("grpc_tools.protoc", *flags, name)
+        done = subprocess.run(command, cwd=scratch, capture_output=True, text=True, errors="replace")
+        if done.returncode:
+            raise Invalid(f"protoc can't compile it: {'; '.join(done.stderr.splitlines()[:5])}")
+        files = FileDescriptorSet.FromString(Path(scratch, "set").read_bytes()).file
+    pool = DescriptorPool()
+    for each in files:
+        pool.Add(each)
+    found: FileDescriptor = pool.FindFileByName(name)
+    return found
+
+
+def _reader(kind: Descriptor) -> Callable[[bytes], object]:
+    parse, convert = GetMessageClass(kind).FromString, _converter(kind)
+    return lambda data: convert(parse(data))
+
+
+@cache
+def _converter(kind: Descriptor) -> Convert:
+    """A field that can't be unset always has its value, since 0 may be a price, or an enum's first name."""
+    if kind.full_name == "google.protobuf.Timestamp":
+        return methodcaller("ToJsonString")
+    if kind.file.name == "google/protobuf/wrappers.proto":
+        convert = _value_converter(kind.fields_by_name["value"])
+        return (lambda wrapper: convert(wrapper.value)) if convert else attrgetter("value")
+    if kind.file.name == "google/protobuf/struct.proto":
+        return json_format.MessageToDict
+    fields = [(each.name, each.has_presence, _field_converter(each)) for each in kind.fields]
+    plain = [name for name, is_optional, convert in fields if not (is_optional or convert)]
+    plain = plain if len(plain) > 1 else []  # For one name, `attrgetter` gives no tuple.
+    others, get_plain = [each for each in fields if each[0] not in plain], attrgetter(*plain) if plain else None
+
+    def as_record(message: Any) -> dict[str, Any]:
+        record = dict(zip(plain, get_plain(message))) if get_plain else {}  # noqa: B905
+        for name, is_optional, convert in others:
+            if not is_optional or message.HasField(name):
+                record[name] = convert(getattr(message, name)) if convert else getattr(message, name)
+        return record
+
+    return as_record
+
+
+def _field_converter(field: FieldDescriptor) -> Convert | None:
+    """None if JSON can hold the value as it is."""
+    if field.message_type and field.message_type.GetOptions().map_entry:
+        of_entry = _value_converter(field.message_type.fields_by_name["value"]) or (lambda value: value)
+        return lambda entries: {str(key): of_entry(entries[key]) for key in sorted(entries)}
+    convert = _value_converter(field)
+    if field.is_repeated:
+        return (lambda values: [*map(convert, values)]) if convert else list
+    return convert
+
+
+def _value_converter(field: FieldDescriptor) -> Convert | None:
+    if kind := field.message_type:
+        return lambda message: _converter(kind)(message)  # Not before it is needed, since a type may hold itself.
+    if field.enum_type:
+        names = {each.number: each.name for each in reversed(field.enum_type.values)}
+        return lambda number: names.get(number, number)
+    return as_written if field.type == FieldDescriptor.TYPE_FLOAT else None
