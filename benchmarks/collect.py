@@ -3,7 +3,8 @@
 python -m benchmarks.collect [--workers N] [--connections N] [--outage SECONDS]
 
 It needs wrk and nginx on the PATH. Each hit has a ticket of its own, and the collector delivers to a local cluster,
-whose count is checked. With --outage, hits arrive instead for that long while the cluster is stopped.
+whose count is checked. nginx and each worker are confined to one core.
+With --outage, hits arrive instead for that long while the cluster is stopped.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import re
 import subprocess
 import tempfile
 import time
+from itertools import cycle
 from pathlib import Path
 
 import psutil
@@ -62,6 +64,9 @@ def compare(cluster: Cluster, collector: Collector, folder: Path, connections: i
     (folder / "hits.lua").write_text(SCRIPT)
     (folder / "nginx.conf").write_text(NGINX % (port := (ports := Ports(1)).first))
     nginx = psutil.Popen(["nginx", "-p", folder, "-e", "stderr", "-c", "nginx.conf"])
+    for process, core in zip([nginx, *collector.workers], cycle(sorted(os.sched_getaffinity(0), reverse=True))):
+        for thread in process.threads():
+            os.sched_setaffinity(thread.id, {core})
     try:
         for name in (f"round{number}" for number in range(ROUNDS)):
             claims = {"advertiser": name, "url": "https://shop.example/spring?from=news", "publisher": "news.example"}
