@@ -84,6 +84,7 @@ class Worker:
     def __init__(self, config: Config, number: int, keys: list[bytes], figures: Figures) -> None:
         self._config, self._number, self._figures, self._row = config, number, figures, figures.row(number)
         self._links = Links(keys, config.proxies)
+        self._unchecked: list[tuple[hits.Request, Exchange]] = []
         self._waiting: list[tuple[Hit, Exchange]] = []
         """Hits whose events go into the next sync."""
         self._has_hits = asyncio.Event()
@@ -129,13 +130,23 @@ class Worker:
             exchange.answer(text_answer(405, "use GET, POST or HEAD", b"Allow: GET, POST, HEAD\r\n"))
         elif not request.target.startswith(b"/t/"):
             exchange.answer(self._page(request.target.partition(b"?")[0]))
-        elif (hit := self._links.hit(request, now_ms())).event is None:
-            self._row[hit.outcome] += 1
-            exchange.answer(hit.answer)
-        elif self._is_stalled:
-            self._finish(hit, exchange, is_queued=False)
         else:
-            self._waiting.append((hit, exchange))
+            if not self._unchecked:
+                asyncio.get_running_loop().call_soon(self._check_tickets)
+            self._unchecked.append((request, exchange))
+
+    def _check_tickets(self) -> None:
+        """Those of one turn of the loop together, which is quicker than between the system calls that read them."""
+        unchecked, self._unchecked, now = self._unchecked, [], now_ms()
+        for request, exchange in unchecked:
+            if (hit := self._links.hit(request, now)).event is None:
+                self._row[hit.outcome] += 1
+                exchange.answer(hit.answer)
+            elif self._is_stalled:
+                self._finish(hit, exchange, is_queued=False)
+            else:
+                self._waiting.append((hit, exchange))
+        if self._waiting:
             self._has_hits.set()
 
     def _page(self, path: bytes) -> Answer:
