@@ -57,6 +57,8 @@ def test_the_demo_tells_its_story_and_leaves_nothing_behind(demo, tmp_path):
     for page in "/", "/admin":
         with urllib.request.urlopen(gateway + page) as response:
             assert response.status == 200
+    with urllib.request.urlopen(re.search(r"A real ad: (\S+)", told)[1]) as response:
+        assert b"/t/impression/" in response.read()
     with Client(gateway, token) as client:
         assert len(client.call("GET", "/v1/invoices", query={"advertiser": advertiser})["invoices"]) == 2
     press_ctrl_c(demo, tmp_path)
@@ -69,7 +71,7 @@ def test_ctrl_c_while_the_demo_starts(demo, tmp_path):
 
 def test_the_demo_outlasts_an_outage_longer_than_the_clients_time_out(demo, tmp_path):
     read_until(demo, "is invoiced for the week")
-    (up,) = psutil.Process(demo.pid).children()
+    (up,) = (each for each in psutil.Process(demo.pid).children() if "up" in each.cmdline())
     nodes = up.children()
     for node in nodes:
         node.suspend()

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import itertools
 import json
 import os
 import re
@@ -10,11 +9,11 @@ import shutil
 import signal
 import socket
 import subprocess
-from urllib.parse import quote, urlsplit
+from urllib.parse import urlsplit
 
 import pytest
 
-from kestrel.times import format_time, now_ms
+from kestrel.times import now_ms
 from tests.cluster import Ports, event, wait_until
 from tests.docs.pages import ROOT, examples
 
@@ -39,9 +38,9 @@ class Site:
 
     def run(self, program, flags, settings):
         gateways = [urlsplit(url).port for url in self.cluster.gateways]
-        ports = {DEFAULT_PORT + port - gateways[0]: port for port in gateways} | {7480: self.port, 7490: self.port}
+        ports = {DEFAULT_PORT + port - gateways[0]: port for port in gateways} | {7490: self.port}
         settings = re.sub(r"\b74\d\d\b", lambda port: str(ports[int(port[0])]), settings)
-        (path := self.folder / f"{program}.conf").write_text(settings.replace("/var/log/nginx", str(self.folder)))
+        (path := self.folder / f"{program}.conf").write_text(settings.replace("/var/log/ads", str(self.folder)))
         command = [shutil.which(program, path=f"{UNPACKED}/usr/sbin:{os.environ['PATH']}"), *flags, path]
         libraries = [*UNPACKED.glob("**/lib/*-linux-gnu"), UNPACKED / "usr/lib/syslog-ng"]
         environment = {"KESTREL_TOKEN": self._token, "LD_LIBRARY_PATH": ":".join(map(str, libraries))}
@@ -57,6 +56,10 @@ class Site:
         flags = [f"--module-path={modules}" for modules in UNPACKED.glob("usr/lib/syslog-ng/[0-9]*")]
         flags += "-F", "--no-caps", "-R", self.folder / "persist", "-p", self.folder / "pid", "-c", "control", "-f"
         return self.run("syslog-ng", flags, "@version: 3.35\n" + examples(PAGE, "text")[0])
+
+    def append(self, events):
+        with (self.folder / "kestrel.ndjson").open("a") as log:
+            log.writelines(json.dumps(each) + "\n" for each in events)
 
     def connect(self):
         def listens():
@@ -85,23 +88,15 @@ def site(start_cluster, tmp_path):
         yield Site(start_cluster("--partitions", "2"), tmp_path, ports.first, cleanup)
 
 
-def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(site):
-    cluster, advertiser = site.cluster, 'Müller & "Söhne"'
-    site.nginx(examples(PAGE, "nginx")[0])
-    browser, shipper = site.connect(), site.syslog_ng()
-
-    served = now_ms()
+def test_every_event_counts_once_through_bad_lines_outages_and_a_killed_shipper(site):
+    cluster, advertiser, served = site.cluster, 'Müller & "Söhne"', now_ms()
 
     def show(ids):
-        for each in ids:
-            headers = {"User-Agent": b'odd "\\ \xff', "Cookie": "uid=u1"}
-            browser.request(
-                "GET", f"/impression/{quote(advertiser)}/spring/{served}/{each}.gif?publisher=p1", headers=headers
-            )
-            assert browser.getresponse().read().startswith(b"GIF")
+        site.append(event(str(each), advertiser, time=served, user_agent='odd "\\ \xff') for each in ids)
 
     show([*range(500), "long" * 100, *range(1000)])
-    wait_until(lambda: site.impressions(advertiser) == 1000, "the first pixels")
+    shipper = site.syslog_ng()
+    wait_until(lambda: site.impressions(advertiser) == 1000, "the first events")
     cluster.kill(0, 1)
     show(range(1000, 2500))
     wait_until(lambda: b'outcome="refused"} 0.0' not in cluster.get("/metrics").body, "a refusal")
@@ -112,88 +107,21 @@ def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(
     cluster.wait_healthy()
     cluster.kill(2)
     show(range(2500, 3000))
-    wait_until(lambda: site.impressions(advertiser) >= 3000, "all the pixels")
+    wait_until(lambda: site.impressions(advertiser) >= 3000, "all the events")
     assert site.impressions(advertiser) == 3000
 
 
-def test_a_pixel_that_is_fetched_again_seven_minutes_later_counts_once(site):
-    """nginx has no clock to set, so the first fetch's line is dated back, and its ad was served then."""
-    site.nginx(examples(PAGE, "nginx")[0])
-    browser, served, log = site.connect(), now_ms() - 7 * 60_000, site.folder / "kestrel.ndjson"
-    for _ in range(2):
-        browser.request("GET", f"/impression/acme/spring/{served}/8f3a41.gif")
-        assert browser.getresponse().read().startswith(b"GIF")
-    first, second = wait_until(lambda: len(lines := log.read_text().splitlines()) == 2 and lines)
-    first, clocks = re.subn(r"\d{4}-\d\d-\d\dT[^\"]+", format_time(served), first)
-    assert clocks == 1 and site.cluster.send(map(json.loads, (first, second))).json()["saved"] == 2
-    assert site.impressions("acme") == 1
-
-
-def test_a_pixel_is_logged_with_its_plain_names(site):
-    site.nginx(examples(PAGE, "nginx")[0])
-    browser, log = site.connect(), site.folder / "kestrel.ndjson"
-    names = [("acme", "spring", "e1"), ("A/S", "Spring//Summer 50%", "a/b+c=="), ("Müller", "a?b", "e2")]
-    publishers = {quote(each, safe=""): each for each in ("", "p1", "Daily News", "https://ü.example/a?b&c", '"\n')}
-    publishers |= {each: each for each in ("100%", "a%00")}
-    expected = []
-    for fields in names:
-        advertiser, campaign, name = (quote(each, safe="") for each in fields)
-        for written, publisher in publishers.items():
-            browser.request("GET", f"/click/{advertiser}/{campaign}/1799064000000/{name}.gif?publisher={written}")
-            assert browser.getresponse().read().startswith(b"GIF"), (fields, written)
-            expected.append((*fields, publisher, "127.0.0.1"))
-    lines = wait_until(lambda: len(lines := log.read_text().splitlines()) == len(expected) and lines)
-    keys = "advertiser", "campaign", "id", "publisher", "ip"
-    assert [tuple(map(json.loads(line).get, keys)) for line in lines] == expected
-
-
-def test_a_name_with_dots_between_slashes_counts_as_it_is(site):
-    site.nginx(examples(PAGE, "nginx")[0])
-    browser, served, advertiser = site.connect(), now_ms(), 'A/S "Ü"'
-    campaigns = ["a/./b", "a/b/../c", "a/./././b+c %41,d", "7/../ü\\", "a/.../b", "../a", "a/..", "a/.b/c"]
-    publishers = {"": None, "Daily%20News": "Daily News", "100%": "100%", "a%2F.%2F..%2F..%2Fb": "a/./../../b"}
-    campaigns += ["a/../../../../b", "../../..", "plain"]
-    expected = [(each, f"{each}{written}", name) for each in campaigns for written, name in publishers.items()]
-    expected += [("007", f"x/./{written}", name) for written, name in publishers.items()]
-    for (campaign, key, _), written in zip(expected, itertools.cycle(publishers)):
-        path = "/".join(quote(each, safe="") for each in (advertiser, campaign, str(served), key))
-        target, body = f"/impression/{path}.gif?publisher={written}", b""
-        for _ in range(2):
-            if target:
-                browser.request("GET", target, headers={"User-Agent": b'odd "\\ \xff', "Cookie": "uid=u1"})
-                target, body = (response := browser.getresponse()).getheader("Location"), response.read()
-        assert body.startswith(b"GIF"), campaign
-    for target, status in ("/../x", 400), ("/click/a/%00/1/e.gif", 400), ("/again?x", 404), ("/click/a%2Fb", 404):
-        browser.request("GET", target)
-        response = browser.getresponse()
-        assert response.read() and response.status == status, target
+def test_a_run_of_long_lines_does_not_stop_the_shipper(site):
+    site.append([*(event(str(number), user_agent="\x01" * 4000) for number in range(1100)), event("1", "last")])
     site.syslog_ng()
-    wait_until(lambda: site.impressions(advertiser) == len(expected), "all the pixels")
-    events = [
-        json.loads(line)["event"] for line in site.cluster.get("/v1/log", site.query(advertiser)).body.splitlines()
-    ]
-    assert {(each["campaign"], each["id"], each.get("publisher")) for each in events} == set(expected)
-    assert {(each["time"], each["ip"], each["user_agent"][:6]) for each in events} == {(served, "127.0.0.1", 'odd "\\')}
-    assert {each["user"] for each in events} == {"u1"}
-
-
-def test_a_run_of_pixels_with_long_headers_does_not_stop_the_shipper(site):
-    site.nginx(examples(PAGE, "nginx")[0])
-    browser, served = site.connect(), now_ms()
-    for number in range(1100):
-        browser.request("GET", f"/impression/acme/spring/{served}/{number}.gif", headers={"User-Agent": "\x01" * 4000})
-        assert browser.getresponse().read().startswith(b"GIF")
-    browser.request("GET", f"/impression/last/spring/{served}/1.gif")
-    assert browser.getresponse().read().startswith(b"GIF")
-    site.syslog_ng()
-    wait_until(lambda: site.impressions("last") == 1, "the pixel behind them")
+    wait_until(lambda: site.impressions("last") == 1, "the event behind them")
 
 
 @pytest.mark.parametrize("balancer", ["nginx", "haproxy"])
 def test_a_balancer_carries_events_and_streams_past_a_dead_gateway(site, balancer):
     cluster = site.cluster
     if balancer == "nginx":
-        site.nginx(examples(PAGE, "nginx")[1])
+        site.nginx(examples(PAGE, "nginx")[0])
     else:
         site.run("haproxy", ("-db", "-f"), "global\n    maxconn 100\n" + examples(PAGE, "haproxy")[0])
     sender, reader, headers = site.connect(), site.connect(), {"Authorization": f"Bearer {cluster.admin_token}"}

@@ -27,12 +27,12 @@ AVRO = b"\0\0\0\0\7\4e1\2"
 
 
 @contextlib.asynccontextmanager
-async def relaying(brokers, folder, verdict="saved", topic="events", mapping=None, cluster=None):  # noqa: F811
+async def relaying(brokers, folder, verdict="saved", topic="events", mapping=None, cluster=None, formats=None):  # noqa: F811
     async with FakeGateway(lambda *_: verdict) as gateway, AsyncClient(gateway.url, "token") as client:
         gateway.cluster = cluster
         member = Topic(topic, {"bootstrap.servers": brokers.address, "group.id": "g", "session.timeout.ms": "6000"})
         rejects, stop = Rejects(folder / "rejects"), asyncio.Event()
-        running = relay.Relay(member, client.transport, mapping or Mapping(), rejects, 8, print)
+        running = relay.Relay(member, client.transport, mapping or Mapping(), rejects, 8, print, formats)
         task = asyncio.create_task(running.run(stop))
         try:
             async with asyncio.timeout(120):

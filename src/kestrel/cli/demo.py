@@ -17,6 +17,7 @@ from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
+from kestrel.cli.demoad import serving_ad
 from kestrel.cli.demostory import Story
 from kestrel.cli.output import say
 from kestrel.client import Access, AsyncClient
@@ -24,7 +25,8 @@ from kestrel.errors import KestrelError, Unavailable
 from kestrel.python import python_module
 
 NODES = 3
-PORTS = 10 * NODES + 1
+PORTS = 10 * NODES + 3
+"""The last two are for the ad's page and its collector."""
 FIRST_PORT = 7400
 SETTINGS = ("--partitions", "3", "--lateness", "5s", "--ahead", "2s")
 PATIENCE_S = 86_400.0
@@ -62,7 +64,7 @@ async def _until_signalled(folder: Path, port: int, once: bool) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     say(f"Starting {NODES} nodes in {folder} ...")
     async with _cluster(folder, port) as up:
-        story = asyncio.create_task(_tell(folder / "data", once))
+        story = asyncio.create_task(_tell(folder, port + PORTS - 2, once))
         ends = [story, asyncio.create_task(stop.wait()), asyncio.create_task(up.wait())]
         done, _ = await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         for task in ends:
@@ -99,12 +101,16 @@ async def _cluster(folder: Path, port: int) -> AsyncIterator[asyncio.subprocess.
         await up.wait()
 
 
-async def _tell(data: Path, once: bool) -> None:
+async def _tell(folder: Path, ad_port: int, once: bool) -> None:
+    data = folder / "data"
     while not (data / "cluster.json").exists():
         await asyncio.sleep(0.1)
-    async with AsyncClient(Access.from_dir(data), timeout=PATIENCE_S) as client:
+    async with (
+        AsyncClient(Access.from_dir(data), timeout=PATIENCE_S) as client,
+        serving_ad(folder, data, ad_port) as ad,
+    ):
         try:
-            await Story(client, data).tell(once)
+            await Story(client, data, ad).tell(once)
         except KestrelError as error:
             if once:
                 raise

@@ -33,9 +33,10 @@ def _click_rate(row: dict[str, Any]) -> float:
 
 
 class Story:
-    def __init__(self, client: AsyncClient, data: Path) -> None:
+    def __init__(self, client: AsyncClient, data: Path, ad_page: str) -> None:
         self._client = client
         self._data = data
+        self._ad_page = ad_page
         self._traffic = Traffic()
         self._began = time.monotonic()
         self._now = now_ms() // MINUTE_MS
@@ -77,6 +78,7 @@ class Story:
         say()
         say(f"Dashboard:  {access.gateways[0]}/#{urlencode({'token': own['token'], 'advertiser': VICTIM})}")
         say(f"Operators:  {access.gateways[0]}/admin#{urlencode({'token': access.token})}")
+        say(f"A real ad:  {self._ad_page}/")
         say()
 
     async def _plot(self, turned_exact: asyncio.Task[None]) -> str:

@@ -138,9 +138,6 @@ class Connection(asyncio.Protocol):
             parser.feed_data(data)
         except httptools.HttpParserUpgrade:
             pass  # Its request has been taken as the connection's last.
-        except httptools.HttpParserCallbackError:
-            self._refuse(500, "the collector failed; its log says why")
-            self.server.report()
         except httptools.HttpParserError:
             self._refuse(400, "this is not HTTP/1.1")
         if self._room < 0:
@@ -183,11 +180,10 @@ class Server:
         listener: socket.socket,
         tls: ssl.SSLContext | None,
         handle: Callable[[Request, Exchange], None],
-        report: Callable[[], None],
         most_connections: int = CONNECTIONS,
     ) -> None:
-        """`handle` answers each exchange, at once or later. `report` is called amid an exception that it raised."""
-        self.tls, self.handle, self.report = tls, handle, report
+        """`handle` answers each exchange, at once or later."""
+        self.tls, self.handle = tls, handle
         self._listener, self._most_connections = listener, most_connections
         self._connections: OrderedDict[Connection, None] = OrderedDict()
         """The one whose last request is oldest comes first."""

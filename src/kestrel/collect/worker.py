@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import aiohttp  # noqa: F401  The client would import it at its first request, and hold up hits for 0.1 s.
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
@@ -99,7 +100,7 @@ class Worker:
             AsyncSender(transport, LAST_SENDS_S, queue_dir=each, buffer_bytes=size, on_rejected=self._note_rejection)
             for each in config.queues(self._number)
         ]
-        server = Server(listener, tls, self._handle, lambda: log.exception("a request failed"), _most_connections())
+        server = Server(listener, tls, self._handle, _most_connections())
         loop.add_signal_handler(signal.SIGTERM, stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload, server)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM, signal.SIGHUP})
@@ -112,6 +113,7 @@ class Worker:
                 for task in others:
                     task.cancel()
                 server.close()
+                self._check_tickets()
                 self._is_stopping = True
                 self._has_hits.set()
                 await queueing
@@ -139,7 +141,13 @@ class Worker:
         """Those of one turn of the loop together, which is quicker than between the system calls that read them."""
         unchecked, self._unchecked, now = self._unchecked, [], now_ms()
         for request, exchange in unchecked:
-            if (hit := self._links.hit(request, now)).event is None:
+            try:
+                hit = self._links.hit(request, now)
+            except Exception:
+                log.exception("a request failed")
+                exchange.answer(text_answer(500, "the collector failed; its log says why"))
+                continue
+            if hit.event is None:
                 self._row[hit.outcome] += 1
                 exchange.answer(hit.answer)
             elif self._is_stalled:

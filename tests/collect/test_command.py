@@ -1,0 +1,223 @@
+"""`kestrel collect` as a process: its queue, its workers, its keys, and what it loses."""
+
+import asyncio
+import contextlib
+import errno
+import http.client
+import itertools
+import json
+import os
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from kestrel.collect import worker
+from kestrel.collect.figures import Figures
+from kestrel.errors import Unreachable
+from kestrel.times import now_ms
+from tests.cluster import KESTREL, wait_until
+from tests.collect.collector import KEY, counted, ticket
+from tests.docs.pages import ROOT, examples
+from tests.launch.certificates import make_certificates
+
+SHOP = "https://shop.example/boots"
+
+
+def logged(cluster, advertiser):
+    reply = cluster.get("/v1/log", {"advertiser": advertiser, "from": now_ms() - 3_600_000, "to": now_ms() + 60_000})
+    return [json.loads(line)["event"] for line in reply.body.splitlines()] if reply.status == 200 else []
+
+
+@contextlib.contextmanager
+def visitors(collector, advertiser):
+    """Gives the ids of the hits that were marked as queued, while eight connections keep making more."""
+    queued, ids, stop = set(), itertools.count(), threading.Event()
+
+    def visit():
+        while not stop.wait(0.01):
+            with contextlib.suppress(OSError, http.client.HTTPException), collector.connect() as connection:
+                while not stop.is_set():
+                    connection.request("GET", f"/t/impression/{ticket(name := str(next(ids)), advertiser=advertiser)}")
+                    if (response := connection.getresponse()).getheader("Kestrel-Queued") == "true":
+                        queued.add(name)
+                    response.read()
+
+    with ThreadPoolExecutor(8) as pool:
+        running = [pool.submit(visit) for _ in range(8)]
+        try:
+            yield queued
+        finally:
+            stop.set()
+        for each in running:
+            each.result()
+
+
+def test_no_queued_hit_is_lost_to_kills_or_an_outage(start_cluster, collect):
+    cluster = start_cluster("--partitions", "1")
+    collector = collect("--workers", "3", cluster=cluster.dir)
+    with visitors(collector, "acme") as queued:
+
+        def more():
+            wanted = len(queued) + 300
+            wait_until(lambda: len(queued) > wanted, "more hits")
+
+        more()
+        collector.workers[0].kill()
+        more()
+        collector.kill()
+        collector.start("--workers", "3")
+        more()
+        cluster.stop()
+        more()
+        collector.kill()
+        collector.start("--workers", "2")
+        more()
+        collector.process.terminate()
+        assert collector.process.wait(60) == 0
+    collector.start("--workers", "1")
+    cluster.start()
+    wait_until(lambda: queued <= {each["id"] for each in logged(cluster, "acme")}, "all queued hits", timeout=120)
+    wait_until(lambda: counted(cluster, "acme") == (len({each["id"] for each in logged(cluster, "acme")}), 0))
+
+
+def test_a_link_counts_once_however_late_it_is_repeated(shared_cluster, collect):
+    collector = collect("--trust-proxy", "127.0.0.0/8", cluster=shared_cluster.dir)
+    token = ticket(advertiser="late", url=SHOP, time=now_ms() - 20 * 60_000)
+    for method in "GET", "POST", "GET":
+        pixel = collector.request(f"/t/impression/{token}", method, X_Forwarded_For="198.51.100.7")
+        click = collector.request(f"/t/click/{token}", method, X_Forwarded_For="198.51.100.7")
+        assert (pixel.status, pixel.body[:6], click.status, click.headers["Location"]) == (200, b"GIF89a", 302, SHOP)
+        assert {each.headers["Cache-Control"] + each.headers["Kestrel-Queued"] for each in (pixel, click)} == {
+            "no-storetrue"
+        }
+    head = collector.request(f"/t/click/{ticket('t2', advertiser='late', url=SHOP)}", "HEAD")
+    assert (head.status, head.headers["Kestrel-Queued"]) == (302, None)
+    collector.request(f"/t/impression/{ticket('last', advertiser='late', time=now_ms() - 20 * 60_000)}")
+    wait_until(lambda: "last" in {each["id"] for each in logged(shared_cluster, "late")})
+    wait_until(lambda: counted(shared_cluster, "late") == (2, 1))
+    assert {each["ip"] for each in logged(shared_cluster, "late") if each["id"] == "t1"} == {"198.51.100.7"}
+
+
+@pytest.mark.parametrize("language", ["python", "js", "go"])
+def test_the_manuals_tickets_count(shared_cluster, collect, tmp_path, language):
+    (source := tmp_path / f"ticket.{language}").write_text(*examples("docs/tracking.md", language))
+    command = {"python": (sys.executable, "-W", "error"), "js": ("node",), "go": ("go", "run")}[language]
+    libraries = ROOT / ".tools/tickets/usr/share"
+    environment = {"TICKET_KEY": KEY, "NODE_PATH": f"{libraries}/nodejs", "GOPATH": f"{libraries}/gocode"}
+    environment |= {"GO111MODULE": "off", "GOCACHE": f"{ROOT}/.tools/go-cache"}
+    token = subprocess.check_output([*command, source], env=os.environ | environment, text=True).strip()
+    collector, (_, before) = collect(cluster=shared_cluster.dir), counted(shared_cluster, "acme")
+    assert collector.request(f"/t/click/{token}").headers["Location"] == SHOP
+    wait_until(lambda: counted(shared_cluster, "acme") == (0, before + 1))
+
+
+def test_it_goes_on_queueing_when_its_token_is_refused(shared_cluster, collect):
+    named = {"KESTREL_URL": shared_cluster.gateways[0], "KESTREL_TOKEN": "wrong"}
+    collector = collect(cluster=named)
+    assert collector.request(f"/t/click/{ticket('1', advertiser='denied')}").headers["Kestrel-Queued"]
+    wait_until(lambda: collector.metric("stopped"))
+    assert collector.request(f"/t/click/{ticket('2', advertiser='denied')}").headers["Kestrel-Queued"]
+    collector.kill()
+    named["KESTREL_TOKEN"] = shared_cluster.token("ingest")
+    collector.start("--workers", "1")
+    wait_until(lambda: counted(shared_cluster, "denied") == (0, 2))
+
+
+@pytest.mark.parametrize("trouble", ["full", "unwritable"])
+def test_without_a_queue_a_click_is_still_redirected(collect, trouble):
+    collector = collect("--queue-bytes", "1")
+    if trouble == "full":
+        assert collector.request(f"/t/impression/{ticket()}").headers["Kestrel-Queued"]
+    else:
+        shutil.rmtree(collector.folder / "queue")
+    replies = [collector.request(f"/t/{kind}/{ticket(url=SHOP)}") for kind in ("click", "impression")]
+    assert [(each.status, each.headers["Kestrel-Queued"]) for each in replies] == [(302, None), (503, None)]
+    assert (collector.metric("redirected_unqueued"), collector.metric("refused_unqueued")) == (1, 1)
+    assert collector.request("/healthz").status == 200
+
+
+@pytest.mark.parametrize("trouble", ["fails", "hangs"])
+def test_a_hit_whose_sync_does_not_succeed_is_not_marked(tmp_path, monkeypatch, trouble):
+    def no_cluster():
+        raise Unreachable("no cluster")
+
+    def fsync(_):
+        if not is_mended.is_set() and trouble == "fails":
+            raise OSError(errno.EIO, "Input/output error")
+        is_mended.wait()
+
+    async def click(port):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            writer.write(f"GET /t/click/{ticket(url=SHOP)} HTTP/1.0\r\n\r\n".encode())
+            answer = await reader.read()
+        assert answer.startswith(b"HTTP/1.1 302")
+        return b"Kestrel-Queued" in answer
+
+    async def check(listener):
+        config = worker.Config(tmp_path, tmp_path, 1 << 20, 1, [], None, no_cluster)
+        task = asyncio.create_task(worker.Worker(config, 0, [KEY.encode()], Figures(1)).run(listener, None, bool))
+        try:
+            assert [await click(listener.getsockname()[1]) for _ in range(2)] == [False, False]
+        finally:
+            is_mended.set()
+        while not await click(listener.getsockname()[1]):
+            pass
+        task.cancel()
+
+    is_mended = threading.Event()
+    monkeypatch.setattr(os, "fsync", fsync)
+    monkeypatch.setattr(worker, "SYNC_PATIENCE_S", 0.2)
+    monkeypatch.setattr(worker, "LAST_SENDS_S", 0.01)
+    monkeypatch.setattr(worker, "_most_connections", lambda: 10)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(asyncio.wait_for(check(listener), 60))
+
+
+def test_sighup_reads_the_keys_again_unless_they_are_faulty(collect):
+    collector, new = collect("--workers", "2"), "n" * 32
+
+    def statuses(key):
+        return {collector.request(f"/t/impression/{ticket(key=key)}").status for _ in range(20)}
+
+    assert statuses(new) == {403}
+    collector.keys.write_text(new)
+    collector.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: (statuses(new), statuses(KEY)) == ({200}, {403}))
+    collector.keys.write_text("short")
+    collector.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "keeping the earlier keys" in collector.log.read_text())
+    for each in collector.workers:
+        each.kill()
+    assert wait_until(lambda: collector.log.read_text().count("has ended") == 2) and statuses(new) == {200}
+
+
+def test_it_serves_tls(collect, tmp_path):
+    files = make_certificates(tmp_path)
+    collector = collect(*itertools.chain(*((f"--tls-{name}", path) for name, path in files.items())))
+    context = ssl.create_default_context(cafile=files["ca"])
+    with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", collector.port, context=context)) as connection:
+        for _ in range(2):
+            connection.request("GET", f"/t/impression/{ticket()}")
+            assert (response := connection.getresponse()).read()[:3] == b"GIF" and response.getheader("Kestrel-Queued")
+
+
+def test_it_says_why_it_cant_start(collect, tmp_path):
+    collector = collect()
+    usual = *KESTREL, "collect", "--dir", tmp_path, "--key-file", collector.keys, "--queue-dir", tmp_path / "queue"
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        free = str(probe.getsockname()[1])
+    for flags, cause in (
+        (("--port", str(collector.port)), "can't listen on port"),
+        (("--port", free), "another sender is using"),
+        (("--port", free, "--host", "0.0.0.0"), "--plaintext"),
+    ):
+        done = subprocess.run([*usual, *flags], capture_output=True, text=True, timeout=60)
+        assert done.returncode == 1 and cause in done.stderr and "Traceback" not in done.stderr
