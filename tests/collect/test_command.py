@@ -110,9 +110,12 @@ def test_the_manuals_tickets_count(shared_cluster, collect, tmp_path, language):
     (source := tmp_path / f"ticket.{language}").write_text(*examples("docs/tracking.md", language))
     command = {"python": (sys.executable, "-W", "error"), "js": ("node",), "go": ("go", "run")}[language]
     libraries = ROOT / ".tools/tickets/usr/share"
-    environment = {"TICKET_KEY": KEY, "NODE_PATH": f"{libraries}/nodejs", "GOPATH": f"{libraries}/gocode"}
-    environment |= {"GO111MODULE": "off", "GOCACHE": f"{ROOT}/.tools/go-cache"}
-    token = subprocess.check_output([*command, source], env=os.environ | environment, text=True).strip()
+    environment = {"TICKET_KEY": KEY, "NODE_PATH": f"{libraries}/nodejs"}
+    environment |= {"GOPROXY": "off", "GOCACHE": f"{ROOT}/.tools/go-cache"}
+    library = "github.com/golang-jwt/jwt"
+    module = f"module ticket\nrequire {library}/v4 v4.0.0\nreplace {library}/v4 => {libraries}/gocode/src/{library}\n"
+    (tmp_path / "go.mod").write_text(module)
+    token = subprocess.check_output([*command, source], cwd=tmp_path, env=os.environ | environment, text=True).strip()
     collector, (_, before) = collect(cluster=shared_cluster.dir), counted(shared_cluster, "acme")
     assert collector.request(f"/t/click/{token}").headers["Location"] == SHOP
     wait_until(lambda: counted(shared_cluster, "acme") == (0, before + 1))
@@ -122,12 +125,21 @@ def test_it_goes_on_queueing_when_its_token_is_refused(shared_cluster, collect):
     named = {"KESTREL_URL": shared_cluster.gateways[0], "KESTREL_TOKEN": "wrong"}
     collector = collect(cluster=named)
     assert collector.request(f"/t/click/{ticket('1', advertiser='denied')}").headers["Kestrel-Queued"]
-    wait_until(lambda: collector.metric("stopped"))
+    wait_until(lambda: "refuses the token" in collector.log.read_text())
     assert collector.request(f"/t/click/{ticket('2', advertiser='denied')}").headers["Kestrel-Queued"]
     collector.kill()
     named["KESTREL_TOKEN"] = shared_cluster.token("ingest")
     collector.start("--workers", "1")
     wait_until(lambda: counted(shared_cluster, "denied") == (0, 2))
+
+
+def test_another_cluster_at_one_address_does_not_end_the_sending(shared_cluster, start_cluster, collect):
+    urls = f"{start_cluster('--partitions', '1').gateways[0]},{shared_cluster.gateways[0]}"
+    collector = collect(cluster={"KESTREL_URL": urls, "KESTREL_TOKEN": shared_cluster.token("ingest")})
+    for number in range(1, 5):
+        collector.request(f"/t/click/{ticket(str(number), advertiser='mixed')}")
+        wait_until(lambda: counted(shared_cluster, "mixed") == (0, number))  # noqa: B023
+    assert not collector.metric("stopped")
 
 
 @pytest.mark.parametrize("trouble", ["full", "unwritable"])

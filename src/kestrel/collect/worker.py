@@ -27,7 +27,7 @@ from kestrel.collect.figures import REJECTED, STOPPED, WAITING, Figures
 from kestrel.collect.hits import Answer, Hit, Links, Network, after_queueing, text_answer
 from kestrel.collect.server import CONNECTIONS, Exchange, Server
 from kestrel.collect.tickets import read_keys
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unavailable
 from kestrel.times import now_ms
 
 log = logging.getLogger("kestrel.collect")
@@ -67,8 +67,11 @@ class Config:
         return [self.queue_dir / str(number) for number in sorted(numbers) if number % self.workers == worker]
 
 
-class _LateTransport(Transport):
-    """Finds the cluster when there is something to send, since a stopped cluster's folder names no gateways."""
+class _PatientTransport(Transport):
+    """Finds the cluster when there is something to send, since a stopped cluster's folder names no gateways.
+
+    A refused token is an outage like any other. One wrong gateway must not end the sending for good.
+    """
 
     def __init__(self, find: Callable[[], Access]) -> None:
         super().__init__(_NOT_FOUND_YET)
@@ -78,7 +81,10 @@ class _LateTransport(Transport):
         if self.access is _NOT_FOUND_YET:
             self.access = self._find()
             self.gateways = Gateways(self.access.gateways)
-        return await super().exchange(request, repeatable)
+        reply = await super().exchange(request, repeatable)
+        if reply.status in (401, 403):
+            raise Unavailable(f"{reply.gateway} refuses the token: {reply.error()}")
+        return reply
 
 
 class Worker:
@@ -95,7 +101,7 @@ class Worker:
     async def run(self, listener: socket.socket, tls: ssl.SSLContext | None, on_ready: Callable[[], None]) -> None:
         """Until SIGTERM."""
         config, loop, stop = self._config, asyncio.get_running_loop(), asyncio.Event()
-        transport, size = _LateTransport(config.find_cluster), max(1, config.queue_bytes // config.workers)
+        transport, size = _PatientTransport(config.find_cluster), max(1, config.queue_bytes // config.workers)
         senders = [
             AsyncSender(transport, LAST_SENDS_S, queue_dir=each, buffer_bytes=size, on_rejected=self._note_rejection)
             for each in config.queues(self._number)

@@ -53,7 +53,7 @@ def framed_reader(schema: Schema) -> Callable[[bytes], object]:
         choices = [*file.message_types_by_name.values()]
         for index in indexes:
             kind = choices[index]
-            choices = [each for each in kind.nested_types if not each.GetOptions().map_entry]
+            choices = [*kind.nested_types]
         return _reader(kind)
 
     def read(data: bytes) -> object:
