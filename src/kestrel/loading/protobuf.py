@@ -11,6 +11,7 @@ from operator import attrgetter, methodcaller
 from pathlib import Path, PurePosixPath
 from typing import Any
 
+import msgspec
 from google.protobuf import json_format
 from google.protobuf.descriptor import Descriptor, FieldDescriptor, FileDescriptor
 from google.protobuf.descriptor_pb2 import FileDescriptorSet
@@ -116,16 +117,21 @@ def _converter(kind: Descriptor) -> Convert:
     fields = [(each.name, each.has_presence, _field_converter(each)) for each in kind.fields]
     plain = [name for name, is_optional, convert in fields if not (is_optional or convert)]
     plain = plain if len(plain) > 1 else []  # For one name, `attrgetter` gives no tuple.
-    others, get_plain = [each for each in fields if each[0] not in plain], attrgetter(*plain) if plain else None
+    others, get_plain = [each for each in fields if each[0] not in plain], attrgetter(*plain) if plain else lambda _: ()
+    # A struct is made and encoded more quickly than a dict. A field's own name may be one that a struct can't have.
+    names = {f"field_{at}": name for at, name in enumerate([*plain, *(name for name, *_ in others)])}
+    make = msgspec.defstruct("Record", names, rename=names, gc=False)
 
-    def as_record(message: Any) -> dict[str, Any]:
-        record = dict(zip(plain, get_plain(message))) if get_plain else {}  # noqa: B905
+    def as_record(message: Any) -> object:
+        values = [*get_plain(message)]
         for name, is_optional, convert in others:
-            if not is_optional or message.HasField(name):
-                record[name] = convert(getattr(message, name)) if convert else getattr(message, name)
-        return record
+            if is_optional and not message.HasField(name):
+                values.append(msgspec.UNSET)
+            else:
+                values.append(convert(getattr(message, name)) if convert else getattr(message, name))
+        return make(*values)
 
-    return as_record
+    return as_record if others else lambda message: make(*get_plain(message))
 
 
 def _field_converter(field: FieldDescriptor) -> Convert | None:
