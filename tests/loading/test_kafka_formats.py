@@ -201,6 +201,14 @@ async def test_protobufs_types_in_a_nested_message(registry, proto):
     assert json.loads(value) == expected | {"raw": "YQ==", "b": 0}
 
 
+async def test_a_map_that_is_spelled_as_its_entries_is_read(registry):
+    nested = "message TagsEntry { option map_entry = true; string key = 1; string value = 2; }"
+    text = f'syntax = "proto3"; message A {{ repeated .A.TagsEntry tags = 1; {nested} }}'
+    registry.entries["/schemas/ids/9"] = entry(text, "PROTOBUF")
+    stretch = await decoded(Formats(Registry(registry.url)), framed(9, b"\0\n\6\n\1k\x12\1v"))
+    assert stretch.values == [b'{"tags":[{"key":"k","value":"v"}]}']
+
+
 async def test_fuzzed_messages_cost_no_other(registry, proto):
     rng, formats = random.Random(1), Formats(Registry(registry.url), (proto.path, "ads.Event"))
     plain = as_protobuf(proto, sample("e"))

@@ -3,6 +3,7 @@
 `json_format.MessageToDict` takes four times as long, and writes 64-bit integers as text.
 """
 
+import re
 import subprocess
 import tempfile
 from collections.abc import Callable
@@ -24,6 +25,8 @@ from kestrel.loading.registry import Schema
 from kestrel.python import python_module
 
 _MAIN = "kestrel-schema.proto"
+_MAP_ENTRY = re.compile(r"option\s+map_entry\s*=\s*true\s*;")
+"""A schema that was printed from a descriptor spells its maps so, which protoc refuses. They are read as lists."""
 Convert = Callable[[Any], Any]
 
 
@@ -46,7 +49,7 @@ def framed_reader(schema: Schema) -> Callable[[bytes], object]:
             if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
                 raise Invalid(f"it imports {name!r}, which is not a relative path")
             (path := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(text, "utf-8")
+            path.write_text(_MAP_ENTRY.sub("", text), "utf-8")
         file = _compile(_MAIN, [Path(folder)])
 
     @cache

@@ -1,0 +1,44 @@
+# Avro and Protobuf become JSON
+
+**Problem.** `consume` read only JSON, and most Kafka topics hold Avro or Protobuf. The aim was the same counts and sums, at half the speed or better.
+
+**Decision.** Each message is decoded by the usual library and encoded as JSON, right after the poll. Mapping, cleaning, the gate for missing keys and the rejects then
+work as they did, so the formats can't drift apart. Made ids still hash the message's own bytes, so they don't depend on how its JSON is spelled.
+
+## Speed
+
+CPU time for one message of ten fields, on a machine with a load of about 40 on 32 cores:
+
+| Step | µs |
+|---|---|
+| Protobuf: parsing alone | 0.9 |
+| Protobuf: `json_format.MessageToDict`, without encoding | 13 to 14 |
+| Protobuf to JSON, by `ListFields` | 5.8 to 8.1 |
+| Protobuf to JSON, by one `attrgetter` and a dict | 3.7 to 4.2 |
+| Protobuf to JSON, by one `attrgetter` and a msgspec struct (chosen) | 2.9 |
+| Avro to JSON, by fastavro for each message (chosen) | 7.6 to 8.0 |
+| Avro to JSON, a thousand messages as one array | 8.9 |
+
+The whole command, in events per CPU-second. The three formats ran side by side, with `benchmarks/kafka.py` cut to three rounds of 80,000 events:
+
+| Run | JSON | Protobuf | Avro |
+|---|---|---|---|
+| With dicts | 213,000 | 90,000 (0.42) | 72,000 (0.34) |
+| With structs | 170,000 | 104,000 (0.61) | 82,000 (0.48) |
+| With structs | 232,000 | 110,000 (0.48) | 86,000 (0.37) |
+
+**Protobuf is at about half of JSON's speed, and Avro misses that.** I had guessed that most of fastavro's time was the cost of a call, and that one call for a whole poll
+would save it. It saves nothing: the time goes to each field. Not tried: a library that decodes into Arrow, which would also need a second way through the mapping.
+
+## What would have changed a sum
+
+- **A `float` of 0.1 is 0.100000001 at nine places.** Both readers give the shortest decimal with the same 32 bits.
+- **`ListFields` and `MessageToDict` leave out a field that has its default.** An enum whose first name is `IMPRESSION` would have lost its type, and a price of 0 would have
+  counted as `missing`. So a field that can't be unset always has its value.
+
+## Smaller choices
+
+- `.proto` text is compiled by the `protoc` of grpcio-tools, in a process of its own, whose errors name the line. The registry is asked with aiohttp, which Kestrel already has.
+- A damaged message is rejected, as broken JSON is, with its bytes in Base64. A schema that can't be had stops the command, since later it may be readable.
+- The indexes of a nested type count the hidden types of maps, as the descriptor does. A producer that counts them otherwise would have its messages read as a neighbouring type.
+  No real registry or serializer was at hand to check this.

@@ -1,0 +1,55 @@
+# Tracking links: a collector at the edge
+
+**Problem.** The manual counted pixels through 102 lines of nginx and syslog-ng. Its links weren't signed: 99 made-up clicks and a `HEAD` added 40.00 USD to a period that was
+already invoiced. A click got a GIF and no redirect. The aim for its replacement was 10,000 hits a second on one core, with a p99 under 20 ms, each synced before its answer.
+
+## Checking a ticket
+
+That aim leaves 100 µs for a whole hit. CPU time for one ticket, on a machine with a load of about 80 on 32 cores:
+
+| Option | µs |
+|---|---|
+| PyJWT's `jwt.decode` | 105 |
+| PyJWT's `PyJWS.decode`, which checks no claim | 68 |
+| joserfc's `deserialize_compact`, which needs `cryptography` | 28 |
+| PyJWT's HS256, its Base64, and msgspec for the claims (chosen) | 8 |
+
+PyJWT reads each distinct header once. The signature is compared first, as text, so nothing that a stranger wrote is parsed, and a signature has one spelling.
+The claims are kept as written, since a price that passed through a float could lose digits.
+
+## The server
+
+llhttp parses, through httptools. The gateway's server is built around tokens, routes and overload, and aiohttp's was not measured: with the ticket, the queue and the sender, little of the 100 µs was left.
+At the limit on connections the quietest one is closed. Refusing new ones would let 16,000 idle connections lock every visitor out.
+
+Each worker is a forked process with its own socket on the one port, and its own queue. So they share no lock. A run with fewer workers also sends the folders that it finds beyond its own.
+If the supervisor is killed, its workers end at once, so that the next start finds the port and the queues free.
+
+## Speed
+
+One worker on one core, which also sends the events on. wrk kept 64 connections busy for 4 s, with a new ticket for each hit, on an idle machine of 32 cores. Three runs each, in turn:
+
+| Version | Hits a second | Median | p99 | nginx, writing its log |
+|---|---|---|---|---|
+| Each ticket checked as its request is read | 10,400 to 11,600 | 4.9 to 5.2 ms | 91 to 116 ms | 56,000 to 71,000 |
+| The tickets of one turn of the loop checked together | 12,400 to 13,400 | 4.1 to 4.4 ms | 97 to 116 ms | 62,000 to 80,000 |
+SPEED
+
+- Alone, a hit's ticket and event take 20 µs, and the profile of the whole was flat. That suggested cold caches between system calls, and checking tickets together did gain a fifth.
+- Collecting garbage less often gained nothing: 72 and 85 µs of user time, against 65 and 83.
+- Hits that arrive during a sync share the next one. Their writes are not joined, since the profile gave those about 1%.
+
+## Failures
+
+- A sync that hangs would hold every click. After 2 s the waiting hits are answered as not queued, so visitors still reach the advertiser.
+- `/healthz` stays 200 while the queue is full. In an outage all collectors fill at once, and a balancer that dropped them all would break every ad's link.
+- **The first run with a cluster down for ten minutes failed: the count never became whole.** In the next, another test's cluster took the stopped one's ports, and refused the token.
+  The client's sender takes that as final, which suits a program that can report it. The first run's logs were not kept, but it had the same flaw in its choice of ports.
+  No event had left the queue, but sending needed a restart. The collector now treats a refused token as an outage.
+OUTAGE
+
+## What is left
+
+- Nothing limits a visitor's rate. Repeats of one link can fill the queue during an outage, and a link whose event the cluster rejects can make `rejects.ndjson` grow without end.
+- The sender delivers new events before old ones. So after an outage a later use of a ticket may be the one whose `ip` is kept.
+- A prefetch gets the usual answer. If a browser then uses that answer for a real click, the click is not counted. Chromium did ask again after `<link rel=prefetch>`. Speculation rules were not tried.
