@@ -33,8 +33,11 @@ One worker on one core, which also sends the events on. wrk kept 64 connections 
 |---|---|---|---|---|
 | Each ticket checked as its request is read | 10,400 to 11,600 | 4.9 to 5.2 ms | 91 to 116 ms | 56,000 to 71,000 |
 | The tickets of one turn of the loop checked together | 12,400 to 13,400 | 4.1 to 4.4 ms | 97 to 116 ms | 62,000 to 80,000 |
-SPEED
+| The same, timed again beside the next | 11,000 to 13,300 | 4.1 to 5.6 ms | 91 to 215 ms | 56,000 to 76,000 |
+| And aiohttp imported before the first hit (chosen) | 12,200 to 14,000 | 4.2 to 4.4 ms | 7.7 to 10.0 ms | 72,000 to 74,000 |
 
+- The client imports aiohttp at its first request, which held up the loop once. That alone made the p99 of a short run.
+- With a load of 40 to 50, the first version answered 6,500 to 8,100 hits per CPU-second, and nginx 48,000 to 58,000.
 - Alone, a hit's ticket and event take 20 µs, and the profile of the whole was flat. That suggested cold caches between system calls, and checking tickets together did gain a fifth.
 - Collecting garbage less often gained nothing: 72 and 85 µs of user time, against 65 and 83.
 - Hits that arrive during a sync share the next one. Their writes are not joined, since the profile gave those about 1%.
@@ -52,4 +55,4 @@ OUTAGE
 
 - Nothing limits a visitor's rate. Repeats of one link can fill the queue during an outage, and a link whose event the cluster rejects can make `rejects.ndjson` grow without end.
 - The sender delivers new events before old ones. So after an outage a later use of a ticket may be the one whose `ip` is kept.
-- A prefetch gets the usual answer. If a browser then uses that answer for a real click, the click is not counted. Chromium did ask again after `<link rel=prefetch>`. Speculation rules were not tried.
+- A prefetch gets the usual answer. If a browser then uses that answer for a real click, the click is not counted. Chromium did ask again after `<link rel=prefetch>`. After a speculation rule it did not: [bug 1450](bugs/bug-1450-click-on-a-prefetched-link.md).
