@@ -49,7 +49,7 @@ One worker on one core, which also sends the events on. wrk kept 64 connections 
 - **The first run with a cluster down for ten minutes failed: the count never became whole.** In the next, another test's cluster took the stopped one's ports, and refused the token.
   The client's sender takes that as final, which suits a program that can report it. The first run's logs were not kept, but it had the same flaw in its choice of ports.
   No event had left the queue, but sending needed a restart. The collector now treats a refused token as an outage.
-OUTAGE
+  With that, and ports of its own, a run of 605 s marked 36,760 hits as queued. All were counted within about 3 s of the cluster's return.
 
 ## What is left
 
