@@ -16,9 +16,9 @@ from tests.upgrade.conftest import install, refused_start, start_with
 STUCK_RESIZES = """
 import asyncio, pathlib, sys
 from kestrel.cli.main import main
-from kestrel.partition.shard import Shard
+from kestrel.partition.partition import Partition
 
-FOLDER, propose = pathlib.Path(__file__).parent, Shard.propose
+FOLDER, propose = pathlib.Path(__file__).parent, Partition.propose
 
 async def proposing(partition, record, *arguments, **options):
     step = f"{partition.number}-{type(record).__name__}"
@@ -28,7 +28,7 @@ async def proposing(partition, record, *arguments, **options):
     return await propose(partition, record, *arguments, **options)
 
 if __name__ == "__main__":
-    Shard.propose = proposing
+    Partition.propose = proposing
     sys.exit(main())
 """
 
