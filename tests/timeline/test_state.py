@@ -11,7 +11,7 @@ from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
 from kestrel.fastpath.state import QUIET_BYTES, STEP_BYTES, STEP_EVENTS, State
 from kestrel.log.entry import Entry
-from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
+from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.records import Cutover, encode_record
 from tests.counting import traffic
@@ -39,6 +39,19 @@ def test_a_closing_that_only_the_checkpoint_remembers_ends_with_the_log_that_sur
     write(survivor, NOW + 2 * MINUTE_MS, count=1000)
     while survivor.timeline.closings:
         assert cut_over(survivor, NOW + 2 * MINUTE_MS)
+
+
+def test_a_cut_of_retention_is_archived_up_to_its_barrier_at_once():
+    """The step for the change itself may end before the stripes have passed that barrier (bug 1560)."""
+    state = State(SETTINGS, None)
+    for time in NOW - 1, NOW:
+        write(state, time)
+        assert cut_over(state, time)
+    timeline = state.timeline
+    timeline.spread.passed = state.position
+    assert state.next_step() is None
+    timeline.change = Change(1, 0, MINUTE_MS, timeline.floor + 1)
+    assert state.next_step().through == timeline.spread.passed
 
 
 def test_late_events_are_amended_as_soon_as_they_stop_coming():

@@ -609,7 +609,9 @@ class State:
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
         due = max(through.time - marks[0].time, waited_ms) >= self._step_interval(scale) or timeline.spread.retiring
-        has_changed = timeline.archived < max(timeline.configured, self._plugin_dropped)
+        is_cutting = timeline.change is not None and timeline.floor < timeline.change.floor
+        awaited = timeline.spread.passed if is_cutting else 0  # `expirable` holds the floor until then.
+        has_changed = timeline.archived < max(timeline.configured, self._plugin_dropped, awaited)
         if due or timeline.deferred or self.unarchived_steps > scale or has_changed:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
