@@ -120,3 +120,17 @@ def test_lines_that_outlast_a_gateways_wait_go_in_pieces_even_beside_a_dead_part
         sent += len(taken)
     assert sorted(ended, key=advertiser_of) == sorted(events, key=advertiser_of)
     assert sent < 6 * len(events)
+
+
+def test_a_sound_advertiser_does_not_wait_for_a_slow_partitions_pieces():
+    """Bug 940."""
+    refused, sound = Refused(), 0
+    refused.add([(b'{"advertiser":"slow%d"}' % (n % 500), "slow") for n in range(50_000)], 0)
+    for turn in range(60):
+        if turn == 40:
+            refused.add([(b'{"advertiser":"sound"}', "sound")] * 5000, 0)
+        taken = refused.take(now := 10 * turn)
+        slow = [index for index, held in enumerate(taken) if held.origin == "slow"]
+        left = slow if len(slow) > 600 else []
+        sound += sum(held.origin == "sound" for held in refused.settle(taken, left, now, 0, bool(left)))
+    assert sound == 5000

@@ -36,8 +36,14 @@ class _Line(Generic[T]):
     """Its last try saved nothing, so the next is of one event."""
     is_flowing: bool = False
     """Its last try left nothing over."""
+    has_timed_out: bool = False
+    """Only such lines share the size of a piece. The others may be of a sound partition, and don't wait for those."""
     in_flight: int = 0
     answers: int = 0
+
+    @property
+    def is_in_pieces(self) -> bool:
+        return self.has_timed_out and not self.is_stuck
 
 
 class Refused(Generic[T]):
@@ -91,13 +97,14 @@ class Refused(Generic[T]):
         for advertiser in [name for name, line in self._lines.items() if not line.in_flight and line.due <= now]:
             if room <= 0 or len(taken) == EVENTS_IN_BODY:
                 break
-            if not (most := 1 if self._lines[advertiser].is_stuck else places):
+            line = self._lines[advertiser]
+            if not (most := 1 if line.is_stuck else places if line.has_timed_out else EVENTS_IN_BODY):
                 continue
-            line = self._lines[advertiser] = self._lines.pop(advertiser)
+            self._lines[advertiser] = self._lines.pop(advertiser)
             while line.waiting and room > 0 and len(taken) < EVENTS_IN_BODY and line.in_flight < most:
                 taken.append(held := line.waiting.popleft())
                 room, line.in_flight = room - len(held.event) - 1, line.in_flight + 1
-            places -= 0 if line.is_stuck else line.in_flight
+            places -= line.in_flight if line.is_in_pieces else 0
         return taken
 
     def settle(
@@ -105,7 +112,9 @@ class Refused(Generic[T]):
     ) -> list[Held[T]]:
         """`left` has the indexes of those that need another try. Returns the others."""
         again = set(left)
-        if piece := {index for index, held in enumerate(taken) if not self._lines[held.advertiser].is_stuck}:
+        for index in again if timed_out else ():
+            self._lines[taken[index].advertiser].has_timed_out = True
+        if piece := {index for index, held in enumerate(taken) if self._lines[held.advertiser].is_in_pieces}:
             self._size.note(len(piece), len(piece & again), timed_out)
         ended = [held for index, held in enumerate(taken) if index not in again]
         self.memory -= sum(held.memory for held in ended)
