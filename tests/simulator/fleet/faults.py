@@ -7,7 +7,7 @@ import shutil
 from kestrel.control.census import find_obstacles
 from kestrel.log.route import COPIES
 from tests.simulator.fleet import promises
-from tests.simulator.fleet.traffic import Traffic
+from tests.simulator.fleet.gateways import ThroughGateways
 from tests.simulator.fleet.world import GONE_AFTER_S
 from tests.simulator.oracle import require
 
@@ -27,7 +27,7 @@ async def story(world):
     random = world.random
     machines, nodes_each = random.choice([(3, 1), (4, 1), (5, 1), (6, 1), (3, 2)])
     await world.create(machines, nodes_each, random.randint(1, 4), random.choice([*LAYOUTS.values()]))
-    traffic, faults = Traffic(world), Faults(world)
+    traffic, faults = ThroughGateways(world), Faults(world)
     sending = asyncio.create_task(traffic.run())
     await asyncio.gather(
         faults.repeat(faults.outages, faults.calm),
@@ -36,8 +36,8 @@ async def story(world):
         *([faults.repeat([faults.slow_machine], asyncio.Lock())] if world.has_slow_machines else []),
     )
     sending.cancel()
-    await promises.converges(world, traffic.saved)
-    world.seen.update(events=len(traffic.saved), files=len(promises.listed_files(world)))
+    await promises.converges(world, traffic.saved, refused=traffic.refused)
+    world.seen.update(events=len(traffic.saved), refused=len(traffic.refused), files=len(promises.listed_files(world)))
 
 
 class Faults:

@@ -78,16 +78,17 @@ def check_drained(world, names):
     require(needed.isdisjoint(names), "a node that is said to be drained is still needed", names)
 
 
-def check_events(world, saved):
+def check_events(world, saved, refused=frozenset()):
     archived = set()
     for ref in listed_files(world).values():
         if ref.kind == "archive":
             path = path_of(world, min(sound_copies(world, ref)), ref)
             archived.update(pyarrow.parquet.ParquetFile(path).read(["id_text"])["id_text"].to_pylist())
     require(saved <= archived, "saved events are in no archive", saved - archived)
+    require(archived.isdisjoint(refused), "P5: refused events were written", archived & refused)
 
 
-async def converges(world, saved=frozenset(), within_s=400):
+async def converges(world, saved=frozenset(), within_s=400, refused=frozenset()):
     """Waits until every promise holds, and no plan or route has changed for a while."""
     deadline, before, since = world.loop.time() + within_s, None, 0.0
     while True:
@@ -100,7 +101,7 @@ async def converges(world, saved=frozenset(), within_s=400):
             status = await world.status()
             require(status.state == "healthy", "status reports trouble that doesn't exist", status.problems)
             require(world.loop.time() - since >= STILL_S, "placement doesn't come to rest", world.plans)
-            return check_events(world, saved)
+            return check_events(world, saved, refused)
         except Broken:
             if world.loop.time() > deadline:
                 raise
