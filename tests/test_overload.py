@@ -3,7 +3,7 @@
 import random
 
 from kestrel.fair import FairQueue
-from kestrel.overload import Level, Overload
+from kestrel.overload import Level, Overload, patience_s
 
 
 def levels(overload, waits_s, start=0.0):
@@ -64,3 +64,10 @@ def test_a_client_that_was_heavy_long_ago_is_light_again():
     queue.add("steady", 10, 30.0, "b")
     queue.add("back", 5, 30.0, "a")
     assert drain(queue) == ["back", "steady"]
+
+
+def test_only_a_crowds_refusals_wait_longer_and_not_after_a_stall():
+    levels(overload := Overload(), [0.0] * 50)
+    assert patience_s(0.5, 10, overload.slack_s) == 0.5 and 0.7 < patience_s(0.5, 1000, overload.slack_s) < 0.8
+    levels(overload, [0.3, 0.0, 0.0], start=5)
+    assert patience_s(0.5, 1000, overload.slack_s) < 0.55

@@ -15,6 +15,13 @@ LOWER_AFTER_S = 1.0
 """Shedding ends the queue, so the level falls more slowly than it rises."""
 REFUSE_AFTER_S = 0.5
 """A request that won't be served gets its 429 after this long. An instant one would invite instant retries."""
+CROWD = 100
+"""So many waiting clients are a crowd."""
+
+
+def patience_s(refuse_after_s: float, waiting: int, slack_s: float) -> float:
+    """A crowd's refusals use up the slack. Each that comes later is one retry less to read."""
+    return refuse_after_s + slack_s * (waiting > CROWD)
 
 
 class Level(IntEnum):
@@ -34,6 +41,8 @@ class Overload:
         self.level = Level.NONE
         self.standing = False
         """Whether live work is waiting now. The level outlasts that."""
+        self.slack_s = 0.0
+        """How much later than `REFUSE_AFTER_S` a 429 may go and still be in time, given the loop's recent stalls."""
         self._since = -math.inf
         """When waits last crossed the target, or the level last changed."""
         self._queues: list[Callable[[float], float]] = []
@@ -48,6 +57,7 @@ class Overload:
 
     def observe(self, lag_s: float, now: float) -> None:
         """Call it about ten times a second, with how late the timer for this call has fired."""
+        self.slack_s = max(0.0, min(self.slack_s + TARGET_S / 2, REFUSE_AFTER_S / 2 + TARGET_S - lag_s))
         before, standing = self.level, lag_s > TARGET_S or any(wait_s(now) > TARGET_S for wait_s in self._queues)
         if standing != self.standing:
             self.standing, self._since = standing, now

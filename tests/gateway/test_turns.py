@@ -7,11 +7,14 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel import limits
+from kestrel.counting.decode import Chunk
 from kestrel.http.api import Sender
+from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.linger import Linger
 from kestrel.ingest.window import MOST_IN_A_TURN, TARGET_S, Window
 from kestrel.partition.credits import Credits
 from kestrel.partition.gathering import Gathering
+from kestrel.partition.submit import Result, Submitted
 from kestrel.times import TICK_S
 
 
@@ -98,3 +101,33 @@ def test_credit_is_cut_by_a_standing_queue_shared_out_and_given_back():
     assert run(0, 2, 0.2) == (most, most)
     assert run(2, 3, 0.6) == pytest.approx((2.8e6, 1.2e6), rel=0.05)
     assert run(5, 4, 0.01) == (most, most)
+
+
+def test_a_pause_of_the_gateway_leaves_the_window_open_for_its_backlog():
+    window = Window()
+    for turn in range(100):
+        window.finish(2 * limits.MIB)
+        window.update(0.6 * turn / 20, turn / 20)
+    window.update(0.6 * 5, 5 + 10)
+    assert window.room == MOST_IN_A_TURN
+
+
+@pytest.mark.parametrize(
+    ("slow_logs", "is_short_of_cpu", "is_waived"), [(4, True, True), (4, False, False), (3, True, False)]
+)
+def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_slow(
+    slow_logs, is_short_of_cpu, is_waived
+):
+    session, settled = object(), []
+    dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 6)
+    owner = SimpleNamespace(settle=lambda *given: settled.append(given))
+    chunks = [Chunk(log, b"", 1000, 1, 0, 0, bytes(4)) for log in range(6)]
+    dispatcher.offer([PartitionBatch(owner, chunk) for chunk in chunks], 0)
+    replies = [
+        (part.ticket, Result("done"), 10 if part.partition < slow_logs else limits.QUEUED_BYTES)
+        for part in dispatcher.take_parts(0)[session]
+    ]
+    dispatcher.receive(Submitted(replies), 0.01)
+    dispatcher.offer([PartitionBatch(owner, chunks[0])], 0.02)
+    assert dispatcher.waive_credit(is_short_of_cpu) == is_waived
+    assert dispatcher.lacks_credit(chunks[0], 0.02) == bool(dispatcher.allowances(0.02)) != is_waived

@@ -221,9 +221,9 @@ async def _run(seed, kind, descriptor):
         world.work(len(body) * CPU_S_PER_BYTE)
         return add(router, body, document)
 
-    def slow_refusal(requests):
+    def slow_refusal(requests, *limit):
         world.work(REFUSAL_CPU_S * len(requests))
-        return refusal(requests)
+        return refusal(requests, *limit)
 
     wall = SimpleNamespace(time=asyncio.get_running_loop().time)
     with patch.object(Router, "add", slow_add), patch.object(bodies, "refusals", slow_refusal):

@@ -4,14 +4,14 @@ See `journal/front-overload.md`.
 """
 
 import bisect
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterator
 from operator import itemgetter
 
 from kestrel import limits
 from kestrel.fair import FairQueue
 from kestrel.http.api import Exchange
-from kestrel.overload import REFUSE_AFTER_S, Level
+from kestrel.overload import REFUSE_AFTER_S, Level, patience_s
 
 REQUEST_WORK = 2 * limits.KIB
 """Work is counted in bytes of JSON. A request costs this much besides its body."""
@@ -20,7 +20,7 @@ OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
 WASTE_SHARE, MOST_WASTE, DEAR_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
 """Bodies that are read and then refused may come to this share of the work, apart from a burst of this size.
-Beyond that, the senders of dear ones are turned away."""
+Beyond that, the senders of dear ones are turned away, and their events are not counted."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -31,7 +31,7 @@ class Admission:
         self._decode = decode
         self._fresh = FairQueue[Arrival]()
         self._overdue: deque[tuple[Arrival, float]] = deque()
-        self._overdue_by_connection = Counter[int]()
+        self._overdue_by_connection = dict[int, int]()
         self._waiting_bytes = 0
         self._waste = 0.0
 
@@ -39,12 +39,23 @@ class Admission:
     def has_waiting(self) -> bool:
         return bool(self._fresh or self._overdue)
 
+    @property
+    def listed_bytes(self) -> int:
+        """The refusal of a longer body doesn't list its events."""
+        return DEAR_BYTES if self._waste == MOST_WASTE else limits.MIB
+
     def wait_s(self, now: float) -> float:
         """Of the oldest request that has been neither admitted nor refused."""
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
 
     def turn(
-        self, arrivals: Iterator[Arrival], room: float, level: Level, in_fair_order: bool, now: float
+        self,
+        arrivals: Iterator[Arrival],
+        room: float,
+        level: Level,
+        in_fair_order: bool,
+        now: float,
+        slack_s: float = 0,
     ) -> tuple[int, list[Arrival]]:
         """Decodes requests until their work reaches `room`. Returns that work, and the requests to refuse."""
         decode, work = self._decode, 0
@@ -66,11 +77,11 @@ class Admission:
         share = OVERDUE_SHARE if level is Level.EVENTS else 1
         while self._overdue and work < share * room:
             work += REQUEST_WORK + decode(*self._take_overdue())
-        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
-        for arrival, arrived in self._fresh.older_than(now - patience_s):
+        fresh_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
+        for arrival, arrived in self._fresh.older_than(now - fresh_s):
             self._put_off(arrival, arrived)
-        refused = []
-        while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
+        refused, due_before = [], now - patience_s(REFUSE_AFTER_S, len(self._overdue), slack_s)
+        while self._overdue and (self._overdue[0][1] < due_before or self._is_full):
             refused.append(self._take_overdue())
         self._bound_waste(work, refused)
         return work, refused
@@ -104,13 +115,12 @@ class Admission:
             self._overdue.append((arrival, max(arrived, self._overdue[-1][1])))
         else:
             bisect.insort(self._overdue, (arrival, arrived), key=itemgetter(1))
-        self._overdue_by_connection[connection] += 1
+        self._overdue_by_connection[connection] = self._overdue_by_connection.get(connection, 0) + 1
 
     def _take_overdue(self) -> Arrival:
         arrival, _ = self._overdue.popleft()
         self._waiting_bytes -= len(arrival[1])
         connection = arrival[0].head.sender.connection
-        self._overdue_by_connection[connection] -= 1
-        if not self._overdue_by_connection[connection]:
-            del self._overdue_by_connection[connection]
+        if others := self._overdue_by_connection.pop(connection) - 1:
+            self._overdue_by_connection[connection] = others
         return arrival

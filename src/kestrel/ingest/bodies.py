@@ -17,6 +17,7 @@ _DOCUMENT_OPENING = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1024}(?:\[|\{\r?\n)")
 _MOST_LISTED = 20_000
 """More lines than valid events could fill in a body of this path."""
 BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
+_PROBLEMS = metrics.PROBLEMS.labels(Overloaded.status)
 
 
 class Form(Enum):
@@ -58,16 +59,19 @@ def is_junk(body: bytes, document: bool) -> bool:
     return (document and 8 * body.count(b",") > len(body)) or (10 if document else 48) * count_lines(body) > len(body)
 
 
-def refusals(requests: list[tuple[Exchange, bytes]]) -> list[Response]:
+def refusals(requests: list[tuple[Exchange, bytes]], listed_bytes: int = MIB) -> list[Response]:
     """Plain lines get the usual answer, with every index refused."""
-    responses, refused = [], 0
+    responses, refused, unlisted = [], 0, None
     for exchange, body in requests:
         is_lines = exchange.form is Form.LINES or (exchange.form is Form.UNSTATED and not is_document(exchange, body))
-        if is_lines and len(body) <= MIB and (events := count_lines(body)) <= _MOST_LISTED:
+        if is_lines and len(body) <= listed_bytes and (events := count_lines(body)) <= _MOST_LISTED:
             responses.append(_all_refused(events))
             refused += events
+        elif unlisted is None:
+            responses.append(unlisted := problem(Overloaded(BUSY)))
         else:
-            responses.append(problem(Overloaded(BUSY)))
+            responses.append(unlisted)
+            _PROBLEMS.inc()
     metrics.SHED_REQUESTS.labels("busy").inc(len(requests))
     metrics.REFUSALS.labels("busy").inc(refused)
     metrics.EVENTS.labels("refused").inc(refused)

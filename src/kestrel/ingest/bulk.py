@@ -12,10 +12,11 @@ from kestrel.errors import Overloaded
 from kestrel.fair import FairQueue
 from kestrel.http.api import Upload
 from kestrel.ingest.bodies import BUSY
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.overload import REFUSE_AFTER_S, patience_s
 
 READING_S = 0.25
 """After this long, a body that is waiting for its sender loses its place. It needs another once it is whole."""
+_SHED, _BUSY = metrics.SHED_REQUESTS.labels("large_bodies"), Overloaded(BUSY)
 
 
 @dataclass(slots=True)
@@ -76,8 +77,8 @@ class Bulk:
             ):
                 self.release(connection)
 
-    def refuse_overdue(self, now: float) -> None:
-        for (upload, _), _ in self._waiting.older_than(now - REFUSE_AFTER_S):
+    def refuse_overdue(self, now: float, slack_s: float = 0.0) -> None:
+        for (upload, _), _ in self._waiting.older_than(now - patience_s(REFUSE_AFTER_S, len(self._waiting), slack_s)):
             self._refused_at = now
             refuse(upload)
 
@@ -104,5 +105,5 @@ class Bulk:
 
 def refuse(upload: Upload) -> None:
     if upload.is_held:
-        metrics.SHED_REQUESTS.labels("large_bodies").inc()
-        upload.refuse(Overloaded(BUSY))
+        _SHED.inc()
+        upload.refuse(_BUSY)

@@ -118,6 +118,7 @@ class Dispatcher:
         self._attempts: dict[int, _Attempt] = {}
         self._numbers = count()
         self._congested: set[int] = set()
+        self._is_waived = False
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
         self._silent: set[int] = set()
@@ -133,7 +134,15 @@ class Dispatcher:
 
     def allowances(self, now: float) -> dict[int, int]:
         """For each partition whose credit is short, the bytes that this turn may add."""
-        return {partition: self._queues[partition].allowance(now) for partition in self._congested}
+        return {} if self._is_waived else {log: self._queues[log].allowance(now) for log in self._congested}
+
+    def waive_credit(self, is_short_of_cpu: bool) -> bool:
+        """If the gateway is short of CPU and most logs are slow, refusing decoded events would only make that worse.
+
+        Returns whether that is so. The caller must then keep the queues short itself.
+        """
+        self._is_waived = is_short_of_cpu and 2 * len(self._congested) > max(2, len(self._queues))
+        return self._is_waived
 
     def is_behind_alone(self, log: int) -> bool:
         """Its credit is short, while that of most logs is not."""
@@ -141,7 +150,8 @@ class Dispatcher:
 
     def lacks_credit(self, chunk: Chunk, now: float) -> bool:
         queue = self._queues[chunk.partition]
-        return chunk.partition in self._congested and bool(queue.unsettled) and chunk.size > queue.allowance(now)
+        is_limited = chunk.partition in self._congested and not self._is_waived
+        return is_limited and bool(queue.unsettled) and chunk.size > queue.allowance(now)
 
     def offer(self, batches: Iterable[PartitionBatch], now: float, has_room: bool | None = None) -> None:
         """Queues batches. Those for a partition that is silent, or has no room, are refused at once.

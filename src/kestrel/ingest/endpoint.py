@@ -140,7 +140,7 @@ class Ingest:
     def admit(self, upload: Upload) -> None:
         request = upload.head.request
         self.queue_bulk(upload, upload.length * (_ZIP_RATIO if request.coding else 1))
-        if (wait_s := bodies.wait_of(request)) is not None and wait_s < REFUSE_AFTER_S:
+        if self._has_seen_wait and (wait_s := bodies.wait_of(request)) is not None and wait_s < REFUSE_AFTER_S:
             asyncio.get_running_loop().call_later(wait_s / 2, refuse, upload)
 
     def failed(self, caller: Caller, error: KestrelError) -> None:
@@ -170,9 +170,11 @@ class Ingest:
         return self._clock()
 
     def queue_bulk(self, upload: Upload, work: int) -> None:
+        is_full = self.bulk.has_waiting
         self.bulk.add(upload, work, self._clock())
-        self._admit_bulk()
-        self._plan_review()
+        if not is_full:
+            self._admit_bulk()
+            self._plan_review()
 
     def send_pieces(self, batches: list[PartitionBatch], has_room: bool = True) -> None:
         self.dispatcher.offer(batches, self._clock(), has_room)
@@ -181,11 +183,9 @@ class Ingest:
         self._plan_review()
 
     def _admit_bulk(self) -> None:
-        """With two bodies, one is decoded while the other is saved. While live events wait, one must do."""
-        if self._admission.has_waiting:
-            self.bulk.admit(0, 1, self._clock())
-        else:
-            self.bulk.admit(self._window.for_bulk, 2, self._clock())
+        """While live events wait, one body at a time must do."""
+        window, least_bodies = (0, 1) if self._admission.has_waiting else self._window.for_bulk
+        self.bulk.admit(window, least_bodies, self._clock())
 
     def release(self, connections: list[int]) -> None:
         if connections:
@@ -248,14 +248,14 @@ class Ingest:
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
         is_dear |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
+        is_dear &= not (self.bulk.has_waiting or self.bulk.is_overloaded(now))  # That load is not the live senders'.
         if self._has_seen_wait:
             exchanges = list(map(with_deadline, exchanges, arrived))
         self._review(now)
         self._is_shedding = self._overload.level is Level.EVENTS and self._admission.has_waiting
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
-        if allowances:
-            self._window.note_short_credit(now)
-        work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
+        room, level, slack_s = self._window.room, self._overload.level, self._overload.slack_s
+        work, refused = self._admission.turn(arrivals, room, level, bool(allowances), now, slack_s)
         bulk_work, places = self._decode_freed()  # Last, since a partition that is short of credit takes the first.
         offered = bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         if len(self._awaited_by) <= FEW_LEADERS and not self._is_shedding:
@@ -276,7 +276,8 @@ class Ingest:
             self.release(places)
         self._send_turn(now)
         if refused := [each for each in refused if not is_answered(each[0])]:
-            self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
+            refusals = bodies.refusals(refused, self._admission.listed_bytes)
+            self.batch.respond([exchange for exchange, _ in refused], refusals)
         self._answer()
         period_s, has_waiting = self._linger.period_s, self._admission.has_waiting
         if has_waiting and self._window.is_short_of_cpu:
@@ -398,11 +399,12 @@ class Ingest:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
             self._window.update(self._runnable_s(), now, self._waited_s())
+            self._window.replaces_credit = self.dispatcher.waive_credit(self._window.is_short_of_cpu)
             self.bulk.drop_stalled(now)
             if self.bulk.has_waiting:
                 self._admit_bulk()
                 self.bulk.admit_light(now)
-                self.bulk.refuse_overdue(now)
+                self.bulk.refuse_overdue(now, self._overload.slack_s)
             if self._groups:
                 self.dispatcher.review(now)
                 self._answer(now - _REVIEW_S / 2)
