@@ -82,7 +82,7 @@ class Totals(Struct, frozen=True):
     waited_s: float
     """Before the snapshot was taken."""
     loop_s: float
-    """What it cost the replica's loop."""
+    """What it cost the replica's loop, in CPU time. A pause of the machine must not make the stream rest."""
 
     def dated_by(self, leaders: Watermark) -> "Totals":
         """As `Counts.dated_by`."""

@@ -86,7 +86,7 @@ def _start_of(partition: Home, follow: FollowTotals) -> int:
 
 def _provisional_changes(partition: Home, follow: FollowTotals, is_current: bool, began: float) -> Totals | None:
     """None unless only the counts of open windows have changed, and few."""
-    taken, timeline, feed = time.monotonic(), partition.timeline, partition.state.feed
+    taken, cpu_s, timeline, feed = time.monotonic(), time.thread_time(), partition.timeline, partition.state.feed
     if follow.whole or follow.since < feed.revised or follow.closed_until != timeline.closed_until:
         return None
     check_readable(timeline, start := _start_of(partition, follow), END_OF_TIME)
@@ -106,7 +106,7 @@ def _provisional_changes(partition: Home, follow: FollowTotals, is_current: bool
     versions = [label.version for label in labels]
     windows = shares(labels, versions, sums, follow.names, [None] * len(labels)) if labels else []
     state = start, timeline.closed_until, timeline.in_force.number, is_current
-    return Totals(source.watermark(partition, follow), windows, *state, taken - began, time.monotonic() - taken)
+    return Totals(source.watermark(partition, follow), windows, *state, taken - began, time.thread_time() - cpu_s)
 
 
 def _live(partition: Home, names: Names, start: int, end: int) -> dict[int, dict[Space, Integers]]:
@@ -138,8 +138,8 @@ async def _by_worker(
     haste: Haste = PROMPT,
 ) -> Totals:
     async def attempt() -> Totals:
-        taken, captured, timeline = time.monotonic(), capture(), partition.timeline
-        mark, loop_s = source.watermark(partition, read), time.monotonic() - taken
+        taken, cpu_s, captured, timeline = time.monotonic(), time.thread_time(), capture(), partition.timeline
+        mark, loop_s = source.watermark(partition, read), time.thread_time() - cpu_s
         state = captured.edges[0], timeline.closed_until, timeline.in_force.number, read.at_least is None
         windows = await read_files(node, partition, lane, captured.blocks, add_up, captured)
         return Totals(mark, _decode_shares(windows), *state, taken - began, loop_s)
