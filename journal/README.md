@@ -107,6 +107,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [What `consume` lost in silence, and how clients pile up](consuming-kafka.md)
 - [Avro and Protobuf become JSON](avro-and-protobuf.md)
 - [Tracking links: a collector at the edge](tracking-links.md)
+- [Repeated links](repeated-links.md)
 - [Rejected events: a sample, and a 2xx for shippers](rejections.md)
 - [Reading input as it is really written](reading-input.md)
 - [Mapping JSON, and inputs that were not tuned for](mapping-json.md)

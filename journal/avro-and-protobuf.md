@@ -28,7 +28,19 @@ The whole command, in events per CPU-second. The three formats ran side by side,
 | With structs | 232,000 | 110,000 (0.48) | 86,000 (0.37) |
 
 **Protobuf is at about half of JSON's speed, and Avro misses that.** I had guessed that most of fastavro's time was the cost of a call, and that one call for a whole poll
-would save it. It saves nothing: the time goes to each field. Not tried: a library that decodes into Arrow, which would also need a second way through the mapping.
+would save it. It saves nothing: the time goes to each field.
+
+A second look, at a load near 100, took the best of twelve turns over 5,000 messages. To reach half of JSON's speed, Avro may add about 4.5 µs.
+
+| From Avro to JSON | µs | |
+|---|---|---|
+| fastavro, as `consume` calls it | 6.2 | Kept |
+| fastavro's call alone, with no check and no JSON | 6.5 | So there is nothing to gain around it. |
+| fastavro, a hundred messages as one array | 5.8 | One damaged message could shift its neighbours. |
+| cavro 1.0.0 | 4.5 | Its last release was in 2023. |
+| pyruhvro 0.4.0, through Arrow | 3.0 | It would meet the aim. But it is young, and unions, decimals and damaged messages would need new handling. |
+
+So the aim stays missed. These bytes become invoices, and 82,000 events/s for each core can be multiplied by more consumers.
 
 ## What would have changed a sum
 

@@ -50,9 +50,16 @@ One worker on one core, which also sends the events on. wrk kept 64 connections 
   The client's sender takes that as final, which suits a program that can report it. The first run's logs were not kept, but it had the same flaw in its choice of ports.
   No event had left the queue, but sending needed a restart. The collector now treats a refused token as an outage.
   With that, and ports of its own, a run of 605 s marked 36,760 hits as queued. All were counted within about 3 s of the cluster's return.
+- **Power cuts.** The queue lay on an ext4 image that drops all unsynced writes, and lost power 12 times under eight connections, five of them while the cluster was stopped.
+  The number of workers changed at each start. All 10,565 hits that were marked as queued were counted. One torn line, of a hit without the mark, went to the rejects.
 
-## What is left
+## What a second model found
 
-- Nothing limits a visitor's rate. Repeats of one link can fill the queue during an outage, and a link whose event the cluster rejects can make `rejects.ndjson` grow without end.
-- The sender delivers new events before old ones. So after an outage a later use of a ticket may be the one whose `ip` is kept.
-- A prefetch gets the usual answer. If a browser then uses that answer for a real click, the click is not counted. Chromium did ask again after `<link rel=prefetch>`. After a speculation rule it did not: [bug 1450](bugs/bug-1450-click-on-a-prefetched-link.md).
+It had written none of the code.
+
+- A click was lost after a speculation rule's prefetch: [bug 1450](bugs/bug-1450-click-on-a-prefetched-link.md).
+- Repeats of one link could fill the queue, or overtake its first use: [repeated links](repeated-links.md).
+- While a sync took over 2 s, the hits that waited for the next one were answered and then dropped, though the disk might be back a moment later. A worker now keeps 20,000 of them.
+  Their answers still lack the mark.
+
+Nothing limits a visitor's rate. A disk that blocks `write`, and not only `fsync`, blocks its worker.

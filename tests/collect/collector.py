@@ -15,6 +15,11 @@ from kestrel.times import now_ms
 from tests.cluster import Ports, Reply, wait_until
 
 KEY = "k" * 32
+PATIENT = (
+    "import kestrel.collect.worker as w; w.SYNC_PATIENCE_S = 60; "
+    "from kestrel.cli.main import main; raise SystemExit(main())"
+)
+"""The command, for a machine on which other tests can hold up a sync for seconds."""
 
 
 def ticket(name="t1", key=KEY, **claims):
@@ -36,7 +41,7 @@ class Collector:
     def start(self, *flags):
         named = self._cluster if isinstance(self._cluster, dict) else {}
         where = "--port", str(self.port), "--queue-dir", self.folder / "queue", "--key-file", self.keys
-        command = sys.executable, "-m", "kestrel", "collect", *where, *(() if named else ("--dir", self._cluster))
+        command = sys.executable, "-c", PATIENT, "collect", *where, *(() if named else ("--dir", self._cluster))
         with self.log.open("w") as log:
             self.process = subprocess.Popen([*command, *flags], stdout=log, stderr=log, env=os.environ | named)
         wait_until(lambda: "Collecting" in self.log.read_text() or self.process.poll() is not None, "the collector")

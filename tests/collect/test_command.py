@@ -20,6 +20,7 @@ import pytest
 
 from kestrel.collect import worker
 from kestrel.collect.figures import Figures
+from kestrel.collect.repeats import Repeats
 from kestrel.errors import Unreachable
 from kestrel.times import now_ms
 from tests.cluster import KESTREL, wait_until
@@ -105,6 +106,47 @@ def test_a_link_counts_once_however_late_it_is_repeated(shared_cluster, collect)
     assert {each["ip"] for each in logged(shared_cluster, "late") if each["id"] == "t1"} == {"198.51.100.7"}
 
 
+def test_repeats_in_an_outage_take_no_room_and_the_first_use_decides(start_cluster, collect):
+    (cluster := start_cluster("--partitions", "1")).stop()
+    flags = "--workers", "3", "--trust-proxy", "127.0.0.0/8", "--queue-bytes", "6000"
+    collector, link = collect(*flags, cluster=cluster.dir), f"/t/click/{ticket(url=SHOP)}"
+    assert collector.request(link, X_Forwarded_For="198.51.100.7").headers["Kestrel-Queued"]
+    for _ in range(2):
+        assert all(collector.request(link, X_Forwarded_For="203.0.113.9").headers["Kestrel-Queued"] for _ in range(50))
+        assert collector.metric("repeated") == 50
+        collector.kill()
+        collector.start(*flags)
+    assert collector.request(f"/t/click/{ticket('t2')}").headers["Kestrel-Queued"]
+    cluster.start()
+    wait_until(lambda: counted(cluster, "acme") == (0, 2) and not collector.metric("waiting"), timeout=120)
+    assert {each["ip"] for each in logged(cluster, "acme") if each["id"] == "t1"} == {"198.51.100.7"}
+
+
+def test_a_repeated_link_whose_event_is_rejected_is_written_down_once(shared_cluster, collect):
+    collector, token = collect(cluster=shared_cluster.dir), ticket(advertiser="rejected", types=["unheard_of"])
+    with socket.create_connection(("127.0.0.1", collector.port)) as connection:  # Many share one sync.
+        connection.sendall(f"GET /t/unheard_of/{token} HTTP/1.1\r\n\r\n".encode() * 100)
+        connection.shutdown(socket.SHUT_WR)
+        with connection.makefile("rb") as answers:
+            assert answers.read().count(b"Kestrel-Queued: true") == 100
+    wait_until(lambda: collector.metric("rejected_total") and not collector.metric("waiting"))
+    assert len((collector.folder / "queue/0/rejects.ndjson").read_text().splitlines()) == 1
+
+
+def test_the_memory_of_repeats_holds_a_full_queue_and_mistakes_no_ticket_for_another():
+    repeats, use = Repeats(16 << 20), {"id": 0, "type": "click", "advertiser": "a", "campaign": "c", "time": 1}
+
+    def digest(**changes):
+        return repeats.digest(json.dumps(use | changes).encode())
+
+    digests = [digest(id=number) for number in range((16 << 20) // 400)]
+    for each in digests:
+        assert each not in repeats
+        repeats.add(each)
+    assert all(each in repeats for each in digests) and digest(ip="another", seen=2) in repeats
+    assert not any(digest(**{name: "another"}) in repeats for name in use)
+
+
 @pytest.mark.parametrize("language", ["python", "js", "go"])
 def test_the_manuals_tickets_count(shared_cluster, collect, tmp_path, language):
     (source := tmp_path / f"ticket.{language}").write_text(*examples("docs/tracking.md", language))
@@ -146,7 +188,7 @@ def test_another_cluster_at_one_address_does_not_end_the_sending(shared_cluster,
 def test_without_a_queue_a_click_is_still_redirected(collect, trouble):
     collector = collect("--queue-bytes", "1")
     if trouble == "full":
-        assert collector.request(f"/t/impression/{ticket()}").headers["Kestrel-Queued"]
+        assert collector.request(f"/t/impression/{ticket('first')}").headers["Kestrel-Queued"]
     else:
         shutil.rmtree(collector.folder / "queue")
     replies = [collector.request(f"/t/{kind}/{ticket(url=SHOP)}") for kind in ("click", "impression")]
@@ -156,7 +198,7 @@ def test_without_a_queue_a_click_is_still_redirected(collect, trouble):
 
 
 @pytest.mark.parametrize("trouble", ["fails", "hangs"])
-def test_a_hit_whose_sync_does_not_succeed_is_not_marked(tmp_path, monkeypatch, trouble):
+def test_a_hit_whose_sync_does_not_succeed_is_not_marked_but_is_kept(tmp_path, monkeypatch, trouble):
     def no_cluster():
         raise Unreachable("no cluster")
 
@@ -165,26 +207,29 @@ def test_a_hit_whose_sync_does_not_succeed_is_not_marked(tmp_path, monkeypatch, 
             raise OSError(errno.EIO, "Input/output error")
         is_mended.wait()
 
-    async def click(port):
+    async def click(port, name):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         with contextlib.closing(writer):
-            writer.write(f"GET /t/click/{ticket(url=SHOP)} HTTP/1.0\r\n\r\n".encode())
+            writer.write(f"GET /t/click/{ticket(name, url=SHOP, time=served)} HTTP/1.0\r\n\r\n".encode())
             answer = await reader.read()
         assert answer.startswith(b"HTTP/1.1 302")
         return b"Kestrel-Queued" in answer
 
     async def check(listener):
         config = worker.Config(tmp_path, tmp_path, 1 << 20, 1, [], None, no_cluster)
-        task = asyncio.create_task(worker.Worker(config, 0, [KEY.encode()], Figures(1)).run(listener, None, bool))
+        running = worker.Worker(config, 0, [KEY.encode()], Figures(1), Repeats(0))
+        task = asyncio.create_task(running.run(listener, None, bool))
         try:
-            assert [await click(listener.getsockname()[1]) for _ in range(2)] == [False, False]
+            assert not any([await click(listener.getsockname()[1], name) for name in ("t1", "t1", "t2")])
         finally:
             is_mended.set()
-        while not await click(listener.getsockname()[1]):
+        while not await click(listener.getsockname()[1], "t3"):
             pass
         task.cancel()
+        await asyncio.wait([task])
+        assert any(b'"id":"t2"' in path.read_bytes() for path in tmp_path.glob("0/*/*.events"))
 
-    is_mended = threading.Event()
+    is_mended, served = threading.Event(), now_ms()
     monkeypatch.setattr(os, "fsync", fsync)
     monkeypatch.setattr(worker, "SYNC_PATIENCE_S", 0.2)
     monkeypatch.setattr(worker, "LAST_SENDS_S", 0.01)

@@ -95,6 +95,14 @@ def test_what_counts_nothing_still_gets_its_redirect():
     assert {(each.answer, each.event) for each in found} == {((302, location, b""), None)}
 
 
+def test_only_a_link_that_is_prefetched_as_a_page_is_refused():
+    token, page = ticket(url="https://shop.example/"), {b"sec-fetch-mode": b"navigate"}
+    found = hit(token, headers=page | {b"sec-purpose": b"prefetch;prerender"})
+    assert (found.answer.status, found.event) == (503, None)
+    assert hit(token, headers={b"sec-fetch-mode": b"no-cors", b"sec-purpose": b"prefetch"}).answer.status == 302
+    assert hit(token, headers=page).event
+
+
 def test_parameters_become_only_the_fields_that_the_ticket_allows():
     names = ["price", "long", "slot", "id", "time", "type", "seen", "user", "ip", "publisher", "url", "exp"]
     query = "&".join(["price=1.5", "long=a" + "%C3%A9" * 100, "other=1", *(f"{name}=x" for name in names)])

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import re
+import tempfile
 import threading
 import urllib.request
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
@@ -16,10 +18,12 @@ from tests.collect.collector import counted
 
 
 @pytest.fixture
-def ad_port(shared_cluster, tmp_path):
+def ad_port(shared_cluster):
+    """The queue is in memory, since the collector gives up on a sync that other tests hold up."""
     loop, ports, cleanup = asyncio.new_event_loop(), Ports(2), contextlib.AsyncExitStack()
     (thread := threading.Thread(target=loop.run_forever, daemon=True)).start()
-    serving = cleanup.enter_async_context(serving_ad(tmp_path, shared_cluster.dir, ports.first))
+    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    serving = cleanup.enter_async_context(serving_ad(folder, shared_cluster.dir, ports.first))
     asyncio.run_coroutine_threadsafe(serving, loop).result(120)
     yield ports.first
     asyncio.run_coroutine_threadsafe(cleanup.aclose(), loop).result(120)
@@ -51,7 +55,8 @@ def test_a_pixel_and_a_click_count_once_after_a_prefetch_reloads_and_going_back(
             page.go_back()
             page.reload()
         assert page.evaluate("navigator.sendBeacon(document.images[0].src, 'a body')")
-        wait_until(lambda: hits("queued") >= 6, "two clicks, three pixels and the beacon")
+        wait_until(lambda: hits("repeated") >= 4, "the second click, two more pixels and the beacon")
+        assert hits("queued") == 2
         wait_until(lambda: counted(shared_cluster, VICTIM) == (1, 1), "the counts")
         page.click("text=Serve another ad")
         wait_until(lambda: counted(shared_cluster, VICTIM) == (2, 1), "the next ad")

@@ -60,6 +60,14 @@ def append(path: Path, content: bytes, sync: bool = False) -> None:
             os.fsync(file.fileno())
 
 
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 class DiskBacklog(Backlog):
     def __init__(self, batch_bytes: int, directory: Path, users: Counter[Path]) -> None:
         """`users` counts the batches that need each file, and is shared by a sender's backlogs."""
@@ -179,11 +187,7 @@ class DiskBacklog(Backlog):
         def sync() -> None:
             for path in [*paths, self._directory]:
                 with suppress(FileNotFoundError):  # Delivered in the meantime.
-                    descriptor = os.open(path, os.O_RDONLY)
-                    try:
-                        os.fsync(descriptor)
-                    finally:
-                        os.close(descriptor)
+                    sync_path(path)
             self._failed_syncs = set()
 
         return sync if paths else None

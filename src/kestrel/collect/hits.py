@@ -44,6 +44,7 @@ class Outcome(IntEnum):
     BAD_TICKET = 3
     EXPIRED = 4
     HEAD_OR_PREFETCH = 5
+    REPEATED = 6
 
 
 class Hit(NamedTuple):
@@ -60,12 +61,14 @@ def text_answer(status: int, text: str, headers: bytes = b"") -> Answer:
 
 _PIXEL, _NOTHING = Answer(200, b"Content-Type: image/gif\r\n", GIF), Answer(204)
 _NOT_QUEUED = text_answer(503, "the collector's queue is full or can't be written", b"Retry-After: 1\r\n")
+_ASK_AGAIN = text_answer(503, "a tracking link can't be prefetched as a page; ask again when it is followed")
 
 
-def after_queueing(hit: Hit, is_queued: bool) -> tuple[Outcome, Answer]:
+def after_queueing(hit: Hit, is_queued: bool, is_repeat: bool = False) -> tuple[Outcome, Answer]:
     status, headers, body = hit.answer
     if is_queued:
-        return Outcome.QUEUED, Answer(status, headers + b"Kestrel-Queued: true\r\n", body)
+        marked = Answer(status, headers + b"Kestrel-Queued: true\r\n", body)
+        return Outcome.REPEATED if is_repeat else Outcome.QUEUED, marked
     return (Outcome.REDIRECTED_UNQUEUED, hit.answer) if status == 302 else (Outcome.REFUSED_UNQUEUED, _NOT_QUEUED)
 
 
@@ -86,8 +89,12 @@ class Links:
         except BadTicket as error:
             return Hit(Outcome.BAD_TICKET, text_answer(403, str(error)))
         answer = _answer(kind, ticket)
-        if request.method == b"HEAD" or not _PURPOSES.isdisjoint(request.headers):
+        if request.method == b"HEAD":
             return Hit(Outcome.HEAD_OR_PREFETCH, answer)
+        if not _PURPOSES.isdisjoint(request.headers):
+            # A browser reuses a prefetched page for the real click in spite of `no-store`, unless it was an error.
+            is_page = request.headers.get(b"sec-fetch-mode") == b"navigate"
+            return Hit(Outcome.HEAD_OR_PREFETCH, _ASK_AGAIN if is_page else answer)
         if not ticket.is_current(now_ms / 1000):
             return Hit(Outcome.EXPIRED, answer)
         event: dict[str, Any] = {**ticket.fields, "type": kind, "seen": now_ms}

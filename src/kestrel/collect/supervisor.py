@@ -12,6 +12,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from kestrel.collect.figures import Figures
+from kestrel.collect.repeats import Repeats
 from kestrel.collect.tickets import read_keys
 from kestrel.collect.worker import Config, Worker
 from kestrel.errors import Invalid, KestrelError
@@ -46,6 +47,8 @@ class Supervisor:
     def __init__(self, config: Config, host: str, port: int) -> None:
         self._config = config
         self._keys, self._tls = read_keys(config.key_file), config.tls()
+        self._repeats = Repeats(config.queue_bytes)
+        self._repeats.add_queued(config.queue_dir)  # Before it listens, so that a balancer goes elsewhere meanwhile.
         self._listeners = listen(host, port, config.workers)
         self._figures = Figures(config.workers)
         self._lifeline = os.pipe()
@@ -113,7 +116,8 @@ class Supervisor:
                 os.write(report, _READY)
 
             with asyncio.Runner(loop_factory=Loop) as runner:
-                runner.run(Worker(self._config, number, self._keys, self._figures).run(listener, self._tls, on_ready))
+                worker = Worker(self._config, number, self._keys, self._figures, self._repeats)
+                runner.run(worker.run(listener, self._tls, on_ready))
             os._exit(0)
         except Exception as error:
             with suppress(OSError):

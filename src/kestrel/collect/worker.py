@@ -25,6 +25,7 @@ from kestrel.client.transport import Reply, Request, Transport
 from kestrel.collect import hits
 from kestrel.collect.figures import REJECTED, STOPPED, WAITING, Figures
 from kestrel.collect.hits import Answer, Hit, Links, Network, after_queueing, text_answer
+from kestrel.collect.repeats import Repeats
 from kestrel.collect.server import CONNECTIONS, Exchange, Server
 from kestrel.collect.tickets import read_keys
 from kestrel.errors import Invalid, Unavailable
@@ -35,6 +36,8 @@ log = logging.getLogger("kestrel.collect")
 LAST_SENDS_S = 5.0
 SYNC_PATIENCE_S = 2.0
 """While a sync has taken longer than this, hits are answered as if the queue couldn't be written."""
+STALLED_EVENTS = 20_000
+"""So many events of those hits wait in memory, and are queued when the disk is back."""
 WARN_EVERY_S = 10.0
 _NOT_FOUND_YET = Access(("http://unknown.invalid",), "none")
 
@@ -88,12 +91,14 @@ class _PatientTransport(Transport):
 
 
 class Worker:
-    def __init__(self, config: Config, number: int, keys: list[bytes], figures: Figures) -> None:
+    def __init__(self, config: Config, number: int, keys: list[bytes], figures: Figures, repeats: Repeats) -> None:
         self._config, self._number, self._figures, self._row = config, number, figures, figures.row(number)
-        self._links = Links(keys, config.proxies)
+        self._links, self._repeats = Links(keys, config.proxies), repeats
         self._unchecked: list[tuple[hits.Request, Exchange]] = []
         self._waiting: list[tuple[Hit, Exchange]] = []
         """Hits whose events go into the next sync."""
+        self._stalled: list[Hit] = []
+        """They go into it too, but have had their answers."""
         self._has_hits = asyncio.Event()
         self._is_stalled = self._is_stopping = False
         self._warned_at: dict[str, float] = {}
@@ -157,7 +162,7 @@ class Worker:
                 self._row[hit.outcome] += 1
                 exchange.answer(hit.answer)
             elif self._is_stalled:
-                self._finish(hit, exchange, is_queued=False)
+                self._answer_early(hit, exchange)
             else:
                 self._waiting.append((hit, exchange))
         if self._waiting:
@@ -170,35 +175,58 @@ class Worker:
             return Answer(200, f"Content-Type: {CONTENT_TYPE_PLAIN_0_0_4}\r\n".encode(), self._figures.text())
         return text_answer(404, "tracking links look like /t/TYPE/TICKET")
 
-    def _finish(self, hit: Hit, exchange: Exchange, is_queued: bool) -> None:
-        outcome, answer = after_queueing(hit, is_queued)
+    def _finish(self, hit: Hit, exchange: Exchange, is_queued: bool, is_repeat: bool = False) -> None:
+        outcome, answer = after_queueing(hit, is_queued, is_repeat)
         self._row[outcome] += 1
         exchange.answer(answer)
 
+    def _answer_early(self, hit: Hit, exchange: Exchange) -> None:
+        self._finish(hit, exchange, is_queued=False)
+        if len(self._stalled) < STALLED_EVENTS:
+            self._stalled.append(hit)
+            self._has_hits.set()
+
     async def _keep_queueing(self, sender: AsyncSender) -> None:
         """The hits that arrive during one sync share the next."""
-        while self._waiting or not self._is_stopping:
+        while self._waiting or self._stalled or not self._is_stopping:
             await self._has_hits.wait()
             self._has_hits.clear()
-            batch, self._waiting = self._waiting, []
-            putting = asyncio.create_task(self._put(sender, batch))
+            batch, answered, self._waiting, self._stalled = self._waiting, self._stalled, [], []
+            unanswered = [hit for hit, _ in batch]
+            putting = asyncio.create_task(self._put(sender, answered + unanswered))
             await asyncio.wait([putting], timeout=SYNC_PATIENCE_S)
             if not putting.done():  # A visitor must reach the landing page, even if the disk hangs.
-                self._warn("the disk is slow, so hits are lost", f"a sync has taken {SYNC_PATIENCE_S:g} s")
-                self._is_stalled, batch, self._waiting = True, batch + self._waiting, []
-            queued = 0 if self._is_stalled else putting.result()
-            for index, (hit, exchange) in enumerate(batch):
-                self._finish(hit, exchange, index < queued)
+                self._warn("the disk is slow, so hits may be lost", f"a sync has taken {SYNC_PATIENCE_S:g} s")
+                self._is_stalled, later, self._waiting = True, self._waiting, []
+                for hit, exchange in later:
+                    self._answer_early(hit, exchange)
+            results = [(False, False)] * len(batch) if self._is_stalled else putting.result()[len(answered) :]
+            for (hit, exchange), result in zip(batch, results, strict=True):
+                self._finish(hit, exchange, *result)
             await putting
             self._is_stalled = False
 
-    async def _put(self, sender: AsyncSender, batch: list[tuple[Hit, Exchange]]) -> int:
+    async def _put(self, sender: AsyncSender, batch: list[Hit]) -> list[tuple[bool, bool]]:
+        """For each hit, whether its ticket's event is synced, and whether an earlier hit made that event."""
+        repeats, new, uses = self._repeats, dict[bytes, bytes](), []
+        for hit in batch:
+            digest = repeats.digest(event := msgspec.json.encode(hit.event))
+            if not (is_repeat := digest in new or digest in repeats):
+                new[digest] = event
+            uses.append((digest, is_repeat))
+        digests, queued = [*new], await self._queue(sender, [*new.values()])
+        for digest in digests[:queued]:
+            repeats.add(digest)
+        lost = {*digests[queued:]}
+        return [(digest not in lost, is_repeat) for digest, is_repeat in uses]
+
+    async def _queue(self, sender: AsyncSender, events: list[bytes]) -> int:
         try:
-            queued = await sender.put_while_room([msgspec.json.encode(hit.event) for hit, _ in batch])
+            queued = await sender.put_while_room(events)
         except OSError as error:
             self._warn("the queue can't be written, so hits are lost", error)
             return 0
-        if queued < len(batch):
+        if queued < len(events):
             self._warn("the queue is full, so hits are lost", sender.obstacle or "raise --queue-bytes")
         return queued
 

@@ -1,4 +1,4 @@
-"""A click on a link that a speculation rule has prefetched is not counted."""
+"""Tracking links in a real browser that fetches pages ahead of the visitor."""
 
 import contextlib
 import json
@@ -7,12 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tests.cluster import wait_until
 from tests.collect.collector import Collector, ticket
-from tests.dashboard.conftest import browser  # noqa: F401
-from tests.known_bugs.expecting import known_bug, require
 
 
-@known_bug("Chromium follows the prefetched redirect, and does not ask the collector again")
-def test_the_click_is_queued(browser, tmp_path):  # noqa: F811
+def test_a_click_is_queued_once_after_a_speculation_rule_has_fetched_its_link(browser, tmp_path):
     class Site(BaseHTTPRequestHandler):
         def do_GET(self):
             self.send_response(200)
@@ -30,9 +27,12 @@ def test_the_click_is_queued(browser, tmp_path):  # noqa: F811
         address = f"http://127.0.0.1:{site.server_port}/"
         link = f"{collector.url}/t/click/{ticket(url=address + 'shop')}"
         threading.Thread(target=site.serve_forever, daemon=True).start()
-        (page := context.new_page()).goto(address)
-        wait_until(lambda: collector.metric("head_or_prefetch"), "the prefetch")
-        page.click("#ad")
-        page.wait_for_url(address + "shop")
-        site.shutdown()
-        require(collector.metric("queued") == 1, "the click was not queued")
+        try:
+            (page := context.new_page()).goto(address)
+            wait_until(lambda: collector.metric("head_or_prefetch"), "the prefetch")
+            assert collector.metric("queued") == 0
+            page.click("#ad")
+            page.wait_for_url(address + "shop")
+        finally:
+            site.shutdown()
+        assert (collector.metric("queued"), collector.metric("repeated")) == (1, 0)
