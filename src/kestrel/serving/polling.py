@@ -181,6 +181,8 @@ class PollChannel(Channel):
                 for poll in late:
                     if not self._answer_stale(poll):
                         self._standby().add(poll)
+        elif self._loading and source.is_doubted(self._host, self.partition, bulk=True):
+            self._pass_loading_on()
         for polls in self._arrived, self._checking, self._confirmed:
             if overdue := [poll for poll in polls if now >= self._deadline(poll)]:
                 polls[:] = [poll for poll in polls if now < self._deadline(poll)]
@@ -190,6 +192,14 @@ class PollChannel(Channel):
         if self._standby is None and not in_use and not source.is_doubted(self._host, self.partition):
             self._cache, self._memory.used[self] = None, 0  # So that it is not ahead of the replicas next time.
         return in_use or (self._standby is None and self._cache is not None)
+
+    def _pass_loading_on(self) -> None:
+        """A load needs a replica at the cache's position. By itself, a poll needs only one at its cursor."""
+        for polls in self._loading.values():
+            for poll in [poll for poll in polls if poll.after is not None][: self._passes]:
+                polls.remove(poll)
+                self._passes -= 1
+                poll.question.pass_on(poll)
 
     def _deadline(self, poll: Poll) -> float:
         """A wait for an earlier fetch, which the leader did confirm, is no sign that the leader has gone."""

@@ -198,7 +198,7 @@ async def ask(
         return await node.leaders.call(read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True), began
 
     leader, began = node.leaders.leader_of(read.partition), uptime()
-    answer = await _hedged(call(), instead, 0 if is_doubted(node, read.partition) else DOUBT_S)
+    answer = await _hedged(call(), instead, 0 if is_doubted(node, read.partition, bulk=True) else DOUBT_S)
     if node.leaders.leader_of(read.partition) != leader and uptime() - began > 1:
         # The wait for the takeover would count towards the age of an answer that is in fact fresh.
         began = uptime()
@@ -290,7 +290,7 @@ async def ask_replicas(
 
     `bulk` names the connection by which the leader was asked. Either may be dead while the other works.
     """
-    patience = 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S
+    patience = 0 if is_doubted(node, read.partition, bulk) else _CONFIRM_TIMEOUT_S
     await _until_leaderless(node, read.partition, patience, needs_worker, bulk)
     route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
     return await _first_reply(node, route.nodes if route else (), read, reply_type, PATIENCE_S)
@@ -313,10 +313,14 @@ def _key_of(node: Asker, partition: int, bulk: bool = False) -> Hashable:
     return asyncio.get_running_loop(), id(node.leaders), partition, bulk
 
 
-def is_doubted(node: Asker, partition: int) -> bool:
-    """Whether earlier reads have just waited in vain for the leader to confirm itself, so that the next needn't."""
-    since, until = _unconfirmed.get(_key_of(node, partition), (math.inf, math.inf))
-    return since + _CONFIRM_TIMEOUT_S <= time.monotonic() <= until + DOUBT_S
+def is_doubted(node: Asker, partition: int, bulk: bool = False) -> bool:
+    """Whether earlier reads have just waited in vain for the leader to confirm itself, so that the next needn't.
+
+    With `bulk`, a wait by that connection counts too.
+    """
+    since, until = _unconfirmed.get(_key_of(node, partition, bulk), (math.inf, math.inf))
+    is_silent = since + _CONFIRM_TIMEOUT_S <= time.monotonic() <= until + DOUBT_S
+    return is_silent or (bulk and is_doubted(node, partition))
 
 
 async def _until_leaderless(
