@@ -24,5 +24,7 @@
   A piece has at least one event of each waiting advertiser, so tens of thousands of advertisers on one slow partition may still be too many. That was not tried.
 - **Test:** `tests/client/test_pieces.py`, and the last in `tests/loading/test_kafka_refusals.py`.
 
-**Still open.** A model that tested the fix paused a sound partition's leader for 3 s, beside a slow one with 500 advertisers. In two runs of three, `consume` then held the sound advertiser up for 6 to 9 s, which it didn't without the fix.
-All lines share one size of piece, since a consumer doesn't know their partitions. The fix stays, because before it a backlog could stand for minutes. `tests/known_bugs/test_940_sound_line_waits_for_slow_ones.py` is expected to fail.
+**A second fix.** A model that tested the fix paused a sound partition's leader for 3 s, beside a slow one with 500 advertisers. In two runs of three, `consume` then held the sound advertiser up for 6 to 9 s, which it didn't without the fix.
+All lines shared one size of piece, since a consumer doesn't know their partitions.
+Now only lines whose events have timed out share the piece, and the others go whole. In the test, the sound advertiser's 5,000 events arrive within 20 requests. It was not run against Kafka again.
+A sound line whose *retry* also times out still joins the slow ones until it ends.

@@ -1,4 +1,4 @@
-# Bug 971: a poll with a cursor can wait for the bulk connection to the leader (open)
+# Bug 971: a poll with a cursor can wait for the bulk connection to the leader
 
 ## Who found it
 
@@ -19,9 +19,12 @@ while the small connection is in doubt.
 
 The test shows this on a virtual clock. The record fits it, but doesn't say what the replicas answered.
 
-## Options
+## Fix
 
-None was built.
+The load's own check of the bulk connection now puts that connection in doubt. Loading polls with a cursor are then passed on, two in each review, and ask the replicas at their own cursors without waiting again.
+The check tells a dead connection from a busy worker, since the leader's loop answers it. Many polls that load at once still take turns.
+
+## Other options
 
 - Asking the replicas again would help once they catch up. It takes over a second, and changes every read with a cursor.
 - A deadline for loading polls can't tell a dead connection from a busy worker. Under overload, polls would repeat their loads.
@@ -37,4 +40,4 @@ Polls of views also took seconds on a host that lacked CPU. That was not reprodu
 
 ## Test
 
-`tests/known_bugs/test_971_poll_waits_for_a_load.py`.
+`tests/serving/test_dead_bulk_connection.py`.

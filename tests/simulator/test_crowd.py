@@ -12,6 +12,7 @@ from tests.simulator.crowd import Crowd, simulate_crowd
 SIZES = [(3000, 10_000), (1000, 60_000), (500, 300_000), (120, 1_800_000), (16, 16 * MIB)]
 CROWDS = [
     Crowd(6000, 200, repeats_whole=True),
+    Crowd(1400, 60_000, repeats_whole=True),  # It sends five times the capacity.
     *(Crowd(*size, repeats_whole=True) for size in SIZES),
     *(Crowd(*size, repeats_whole, shares_core=False) for size in SIZES[1:] for repeats_whole in (True, False)),
 ]
@@ -25,7 +26,7 @@ def test_throughput_stays_near_capacity_and_the_overload_ends(crowd):
     assert figures.recovery_s <= 2
 
 
-@pytest.mark.parametrize("crowd", CROWDS[1:3], ids=str)
+@pytest.mark.parametrize("crowd", CROWDS[2:4], ids=str)
 def test_the_wider_window_of_a_node_that_waits_for_its_core_does_not_swamp_the_leaders(crowd):
     update = Window.update
     with patch.object(Window, "update", lambda window, busy_s, now, _: update(window, busy_s, now, busy_s / 2)):
