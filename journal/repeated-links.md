@@ -19,3 +19,6 @@ marked as queued. Forgetting is harmless: the repeat is queued, and the cluster 
 within one bucket, or about one hit in 10^16.
 
 Two collectors share nothing, so between them the use that reaches the cluster first still decides. So it does between two workers that get a link within one sync.
+
+Filling the table costs 5.8 µs for each queued event, on a busy machine. A full queue would keep the port closed for 20 s, so a start reads only the newest million.
+An older ticket can then be queued a second time, and that use may overtake the first.

@@ -25,6 +25,10 @@ class Analysts:
     def __init__(self, record: Record, gateways: Gateways, python: str) -> None:
         self._record, self._gateways, self._python = record, gateways, python
         self._draw = random.Random(f"analysts {record.seed}")
+        self.awaited: dict[int, str] = {}
+        """By advertiser, what its last look still waits for."""
+        self._failures: dict[str, str] = {}
+        """By invoice, the last error of the command that fetches its evidence."""
 
     async def break_down(self) -> None:
         draw, record = self._draw, self._record
@@ -65,13 +69,17 @@ class Analysts:
 
     async def last_look(self, advertiser: int) -> None:
         """Once all replays and late events are through. The caller sets the deadline."""
+        self.awaited[advertiser] = "a breakdown"
         while not await self._ask(advertiser, None, ["publisher"], 5, *self._record.spans[-1]):
             await asyncio.sleep(0.5)
         if advertiser in _DISPUTING[-2:] or advertiser == len(self._record.advertisers) - 1:
             issued = self._invoices(advertiser)
             for key in issued[:1] + issued[1:][-1:]:
+                self.awaited[advertiser] = f"the evidence of {key}"
                 while not await self._fetch_evidence(key):
+                    self.awaited[advertiser] = f"the evidence of {key}, after: {self._failures[key]}"
                     await asyncio.sleep(1)
+        del self.awaited[advertiser]
 
     def _invoices(self, advertiser: int) -> list[str]:
         name, calls = self._record.advertisers[advertiser], self._record.calls
@@ -92,6 +100,7 @@ class Analysts:
             self._record.evidence.append(await asyncio.to_thread(_evidence, invoice, output))
         elif _WRONG.search(text := errors.decode(errors="replace")):
             self._record.troubles.append(("evidence", f"the command failed for {invoice}: {text[-600:]}"))
+        self._failures[invoice] = errors[-300:].decode(errors="replace")
         return process.returncode == 0
 
 

@@ -198,6 +198,8 @@ class _Ending:
         if not record.unfinished:
             await self._within(seconds, "a receipt was never saved", self._ask_receipts())
         await asyncio.gather(*(one(f"no final read of {record.advertisers[n]}", self._reading(n)) for n in self._ready))
+        for n, what in self._analysts.awaited.items():
+            say(f"{record.advertisers[n]} still waited for {what}")
         if not record.unfinished:
             await asyncio.gather(*(one("a feed did not catch up", each.catch_up) for each in feeds))
             await asyncio.gather(*(one("a flood was not counted", self._counting(each)) for each in record.floods))

@@ -106,12 +106,14 @@ async def test_silent_and_slow_connections_are_closed(monkeypatch, tmp_path, has
         tls.load_cert_chain(files["cert"], files["key"])
     async with serving(tls) as connect, asyncio.timeout(30):
         silent, _ = await connect()
+        stuck, _ = await connect(b"\x16" if tls else GET % b"" + b"GET /")
         slow, writer = await connect(b"\x16\3\1\x3f\0" if tls else GET % b"" + b"GET /")
         ending = asyncio.create_task(rest(slow))
         while not (await asyncio.wait([ending], timeout=0.05))[0]:
             if not writer.is_closing():
                 writer.write(b"\1" if tls else b"a")
         assert await rest(silent) == b""
+        await rest(stuck)
 
 
 @on_uvloop

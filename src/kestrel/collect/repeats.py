@@ -17,6 +17,8 @@ from kestrel.client import diskqueue
 QUEUE_SHARE = 16
 """It takes one part in so many of the queue's size: room for one event for each 128 bytes of the queue."""
 LEAST_BYTES, MOST_BYTES = 1 << 20, 1 << 30
+READ_AT_START = 1_000_000
+"""The newest events of the queue. They take about five seconds, in which no click is redirected."""
 _TAG_BYTES = 8
 _BUCKET_BYTES = 64 * _TAG_BYTES
 
@@ -60,11 +62,17 @@ class Repeats:
 
     def add_queued(self, queue_dir: Path) -> None:
         """Adds what an earlier run has left. It syncs each file, since that run may have been killed before it did."""
-        for path in sorted(queue_dir.glob(f"*/*/*{diskqueue.SUFFIX}")):
-            if path.parent.name == "kept":  # The cluster has saved those.
-                continue
+        left, paths = READ_AT_START, {}
+        for path in queue_dir.glob(f"*/*/*{diskqueue.SUFFIX}"):
+            if path.parent.name != "kept":  # The cluster has saved those.
+                with suppress(OSError):
+                    paths[path] = path.stat().st_mtime
+        for path in sorted(paths, key=paths.__getitem__, reverse=True):
+            if left <= 0:
+                break
             with suppress(OSError, msgspec.DecodeError):  # The file's sender reports what is wrong with it.
                 events, _damaged = diskqueue.parse(path.read_bytes())
+                left -= len(events)
                 diskqueue.sync_path(path)
                 diskqueue.sync_path(path.parent)
                 for event in events:

@@ -132,8 +132,6 @@ class Connection(asyncio.Protocol):
     def _parse_slice(self, parser: httptools.HttpRequestParser) -> None:
         data, self._unread = self._unread[:_SLICE_BYTES], self._unread[_SLICE_BYTES:]
         self._room -= len(data)
-        if self._is_between_requests:
-            self._is_between_requests, self.deadline = False, self.server.now + REQUEST_S
         try:
             parser.feed_data(data)
         except httptools.HttpParserUpgrade:
@@ -148,6 +146,10 @@ class Connection(asyncio.Protocol):
             self._parser = None
             self._exchanges.append(exchange := Exchange(self, False, b"Connection: close\r\n"))
             exchange.answer(text_answer(status, text))
+
+    def on_message_begin(self) -> None:
+        if self._is_between_requests:
+            self._is_between_requests, self.deadline = False, self.server.now + REQUEST_S
 
     def on_url(self, part: bytes) -> None:
         self._target += part
