@@ -1,12 +1,15 @@
 """One partition's part of the network's counts, from blocks of every layout, and the counting of users."""
 
 import asyncio
+import itertools
 import random
 import subprocess
+import time
 from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import MagicMock
 
 import msgspec
 import numpy as np
@@ -23,8 +26,8 @@ from kestrel.breakdown.messages import Question, Snapshot, Task
 from kestrel.breakdown.scan import scan
 from kestrel.counting.figures import Tally
 from kestrel.errors import Invalid
-from kestrel.serving.overall import sums
-from kestrel.serving.overall.messages import Share
+from kestrel.serving.overall import replica, sums
+from kestrel.serving.overall.messages import FollowTotals, Share
 from kestrel.serving.windows import amended, labels_of, outline, visible_blocks
 from kestrel.slowpath import compaction
 from tests.slowpath.conftest import quick_disk, tiny_sizes, world  # noqa: F401
@@ -161,3 +164,13 @@ async def test_more_users_than_a_task_or_the_disk_holds_are_counted_exactly(
     monkeypatch.setattr(limits, "USERS_ON_DISK", 200)
     with pytest.raises(Invalid, match="over 3,200 users together"):
         await count_users(world, tmp_path)
+
+
+def test_a_pause_of_the_leaders_machine_is_not_taken_for_the_cost_of_an_update(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock = SimpleNamespace(monotonic=itertools.count(0, 10).__next__, thread_time=time.thread_time)
+    monkeypatch.setattr(replica, "time", clock)
+    for name in "source", "check_readable", "_start_of":
+        monkeypatch.setattr(replica, name, MagicMock())
+    home = MagicMock(timeline=MagicMock(closed_until=0), state=MagicMock(feed=MagicMock(revised=0)))
+    totals = replica._provisional_changes(home, FollowTotals(0, (), 1, 0, False, False, partition=0), True, 0)
+    assert totals and totals.loop_s < 10
