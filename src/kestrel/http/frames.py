@@ -10,6 +10,9 @@ import struct
 from kestrel.http import ages
 
 _HEADER = struct.Struct("dQ")
+HEADER_BYTES = _HEADER.size
+header_of = _HEADER.pack
+"""As `header`, with the time first, and without a Python call."""
 
 
 def header(size: int, fresh_until: float) -> bytes:
@@ -44,23 +47,23 @@ class Outdated(Exception):
 class Merger:
     """Puts frames that took the shared channel back among the bytes of the connection's own socket."""
 
-    __slots__ = ("_early", "_read_bytes")
+    __slots__ = ("_early", "read_bytes")
 
     def __init__(self) -> None:
-        self._read_bytes, self._early = 0, list[tuple[int, bytes]]()
+        self.read_bytes, self._early = 0, list[tuple[int, bytes]]()
 
     def shared(self, after_bytes: int, frame: bytes) -> bytes:
         """Returns the frame if it is next, and else nothing."""
-        if after_bytes == self._read_bytes:
+        if after_bytes == self.read_bytes:
             return frame
         self._early.append((after_bytes, frame))
         return b""
 
     def own(self, data: bytes) -> bytes:
         """Call `shared` first, for all that the channel had when this was read."""
-        start, pieces, at = self._read_bytes, list[bytes](), 0
-        self._read_bytes += len(data)
-        while self._early and self._early[0][0] <= self._read_bytes:
+        start, pieces, at = self.read_bytes, list[bytes](), 0
+        self.read_bytes += len(data)
+        while self._early and self._early[0][0] <= self.read_bytes:
             after_bytes, frame = self._early.pop(0)
             pieces += data[at : after_bytes - start], frame
             at = after_bytes - start

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 from http import HTTPStatus
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -229,6 +229,8 @@ class Feed:
         "congested",
         "content_type",
         "on_close",
+        "outbox",
+        "socket",
         "takes_advice",
         "write_chunk",
     )
@@ -241,6 +243,9 @@ class Feed:
         """The reader is behind. Hold changes back and merge them, if that is possible."""
         self.write_chunk: Callable[[bytes, float], None] | None = None
         """The socket's `write`. Among thousands of feeds, each object on the way to it is a cache miss."""
+        self.socket: Any = None
+        self.outbox: Any = None
+        """The `Socket` and any `Outbox` behind that, for `broadcast.py`."""
         self.takes_advice = False
         """Its reader asked for comments. Others may expect every message to begin with its id."""
         self._outlet: Outlet | None = None
@@ -276,7 +281,7 @@ class Feed:
         if self.closed:
             return
         self.closed = True
-        outlet, self._outlet, self.write_chunk = self._outlet, None, None
+        outlet, self._outlet, self.write_chunk, self.socket = self._outlet, None, None, None
         if outlet is not None:
             outlet.end_stream()
         if self.on_close is not None:

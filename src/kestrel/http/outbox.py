@@ -20,14 +20,17 @@ from kestrel import limits
 from kestrel.http import frames
 from kestrel.http.sockets import Socket
 
-Message = tuple[bytes, int, bytes]
-"""The name of the relay's local socket, how many bytes of that come first, and a frame."""
+Message = tuple[bytes, int, float, bytes]
+"""The name of the relay's local socket, how many bytes of that come first, until when it needs no look, and a frame."""
 
+BATCH_S = 2.0
+"""The relay writes messages that stay true for this long in one native pass, which sends none after that time."""
 _BATCH_BYTES, _MESSAGE_BYTES = 64 * limits.KIB, 32 * limits.KIB
 _NAME_BYTES = 128
 """With the rest of a `Message` but its frame."""
 PACKET_BYTES = 2 * _BATCH_BYTES
 decode = msgspec.msgpack.Decoder(list[Message]).decode
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class Outbox:
@@ -37,44 +40,57 @@ class Outbox:
         channel.setblocking(False)
         self._channel, self._loop = channel, asyncio.get_running_loop()
         self._members = WeakValueDictionary[bytes, Socket]()
-        self._queue = deque[tuple[Socket, bytes]]()
+        self._queue = deque[tuple[Socket, Message]]()
         self._loop.add_reader(channel.fileno(), self._exclude_slow)
 
     def writer_for(self, local: Socket) -> Callable[[bytes, float], None]:
         """Stands for its `write`."""
         if local.closed:
             return local.write
-        name = local.raw.getpeername()
-        self._members[name], local.may_share = local, True
-        return partial(self._write, local, name)
+        local.shared_name = name = local.raw.getpeername()
+        self._members[name] = local
+        return partial(self._write, local)
 
     def close(self) -> None:
         self._loop.remove_reader(self._channel.fileno())
         self._loop.remove_writer(self._channel.fileno())
         self._queue.clear()
 
-    def _write(self, local: Socket, name: bytes, data: bytes, fresh_until: float = math.inf) -> None:
-        if local.queued_frame or not local.may_share or len(data) > _MESSAGE_BYTES:
-            local.write(data, fresh_until)
-            return
-        local.queued_frame = frames.header(len(data), fresh_until) + data
-        if not self._queue:
+    def write_each(
+        self, sockets: list[Socket], contents: list[bytes], good_until: float, fresh_until: float
+    ) -> list[int]:
+        """Returns the indexes of those that it has not taken. The times are as in `Response`."""
+        queue, was_empty, untried = self._queue, not self._queue, list[int]()
+        header, unchanged_until = frames.header_of, min(good_until, fresh_until - BATCH_S)
+        for index, (local, data) in enumerate(zip(sockets, contents, strict=True)):
+            if local.queued_frame or not (name := local.shared_name) or (size := len(data)) > _MESSAGE_BYTES:
+                untried.append(index)
+            else:
+                local.queued_frame = frame = header(fresh_until, size) + data
+                queue.append((local, (name, local.relayed_bytes, unchanged_until, frame)))
+        if was_empty and queue:
             self._loop.call_soon(self._flush)
-        self._queue.append((local, name))
+        return untried
+
+    def _write(self, local: Socket, data: bytes, fresh_until: float = math.inf) -> None:
+        if self.write_each([local], [data], math.inf if fresh_until == math.inf else -math.inf, fresh_until):
+            local.write(data, fresh_until)
 
     def _flush(self) -> None:
+        """A frame that its own socket has taken meanwhile is no longer the `queued_frame`."""
         self._loop.remove_writer(self._channel.fileno())
-        while self._queue:
+        queue = self._queue
+        while queue:
             batch, size = dict[Socket, Message](), 0
-            while self._queue and size < _BATCH_BYTES:
-                local, name = self._queue.popleft()
-                if local.queued_frame and not local.closed:
-                    batch[local] = name, local.relayed_bytes, local.queued_frame
-                    size += _NAME_BYTES + len(local.queued_frame)
+            while queue and size < _BATCH_BYTES:
+                local, message = queue.popleft()
+                if local.queued_frame is message[3] and local.descriptor >= 0:
+                    batch[local] = message
+                    size += _NAME_BYTES + len(message[3])
             try:
-                self._channel.send(msgspec.msgpack.encode([*batch.values()]), socket.MSG_NOSIGNAL)
+                self._channel.send(_encode([*batch.values()]), socket.MSG_NOSIGNAL)
             except BlockingIOError:
-                self._queue.extendleft(reversed([(local, message[0]) for local, message in batch.items()]))
+                queue.extendleft(reversed(batch.items()))
                 self._loop.add_writer(self._channel.fileno(), self._flush)
                 return
             except OSError:  # The kernel is short of memory, or the node has gone.
@@ -87,5 +103,5 @@ class Outbox:
         with contextlib.suppress(OSError):
             while name := self._channel.recv(_NAME_BYTES):
                 if (local := self._members.get(name)) is not None:
-                    local.may_share = False
+                    local.shared_name = b""
             self._loop.remove_reader(self._channel.fileno())

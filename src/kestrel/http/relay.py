@@ -24,8 +24,6 @@ from kestrel.overload import TARGET_S
 from kestrel.times import uptime
 
 _READ_BYTES = 256 * limits.KIB
-_BATCH_S = 2.0
-"""Messages that stay true for this long are written in one native pass, which sends none after that time."""
 
 Resume = Callable[[socket.socket, bytes, Delay, Session | None], None]
 """Takes a connection back, with its unanswered input and how that has been held up."""
@@ -67,7 +65,8 @@ class _ServerEnd(_End):
         if not data or self.closed:
             self.close()
             return
-        self.pass_on(self._merger.own(data))
+        data, self.other.merged_bytes = self._merger.own(data), self._merger.read_bytes
+        self.pass_on(data)
         if self.unsettled:
             self.settle()
 
@@ -101,6 +100,10 @@ class _ServerEnd(_End):
         if self.other.at_end and not (self.closed or self.unsent_bytes):
             self.end_output()
 
+    def release(self) -> None:
+        self.other.merged_bytes = -1
+        super().release()
+
     def on_closed(self) -> None:
         self.other.finish()
 
@@ -113,6 +116,8 @@ class _ClientEnd(_End):
         self.other, other.other = other, self
         self._forget, self._progress = forget, Progress()
         self._close_at, self.at_end = math.inf, False
+        self.merged_bytes = 0
+        """How much of the other end's input has been read, or -1 once that is closed. Here it is one cache miss less."""
         self.resume: Callable[[], None] | None = None
         """Set once the other process has handed the connection back. Its last output must be sent first."""
 
@@ -241,25 +246,28 @@ class Relay:
             packet = channel.recv(outbox.PACKET_BYTES)
         except BlockingIOError:
             return False
-        links, sent_at, deadline = self._links, uptime() + TARGET_S, uptime() + _BATCH_S
-        names, together, contents = dict[_ClientEnd, bytes](), list[_ClientEnd](), list[bytes]()
         messages = outbox.decode(packet)  # One at most for each link.
-        roomy = with_room([links[name] for name, _, _ in messages if name in links])
-        for name, after_bytes, frame in messages:
-            if (link := links.get(name)) is not None and link.other.is_next(after_bytes, frame):
-                names[link] = name
-                is_clear = link.descriptor in roomy and not (link.unsent_bytes or link.unsettled)
-                if not is_clear or (content := frames.lasting(frame, sent_at, deadline)) is None:
-                    link.other.pass_on(frame)
-                else:
-                    together.append(link)
-                    contents.append(content)
+        links = [self._links.get(message[0]) for message in messages]
+        roomy, together, contents = with_room([*filter(None, links)]), list[_ClientEnd](), list[bytes]()
+        sent_at, deadline, start = uptime() + TARGET_S, uptime() + outbox.BATCH_S, frames.HEADER_BYTES
+        for link, (_, after_bytes, unchanged_until, frame) in zip(links, messages, strict=True):
+            if link is None or (after_bytes != link.merged_bytes and not link.other.is_next(after_bytes, frame)):
+                continue
+            if link.unsent_bytes or link.unsettled or link.descriptor not in roomy:
+                content = None
+            else:
+                content = frame[start:] if sent_at < unchanged_until else frames.lasting(frame, sent_at, deadline)
+            if content is None:
+                link.other.pass_on(frame)
+            else:
+                together.append(link)
+                contents.append(content)
         for index, rest in write_answers(together, contents, deadline):
             if rest is None or uptime() > deadline:
                 together[index].abort("outdated")
             else:
                 together[index].keep_rest(rest)
-        for name in [name for link, name in names.items() if link.unsent_bytes]:
+        for name in [each[0] for link, each in zip(links, messages, strict=True) if link and link.unsent_bytes]:
             with contextlib.suppress(OSError):  # Its next message tries again.
                 channel.send(name, socket.MSG_NOSIGNAL)
         return True

@@ -352,7 +352,7 @@ class Responder:
         self._feed = feed
         feed.congested = self.congested
         if self._chunked and not feed.closed:
-            outbox = self._server.outbox
+            feed.socket, feed.outbox = self.socket, (outbox := self._server.outbox)
             feed.write_chunk = outbox.writer_for(self.socket) if outbox else self.socket.write
         if self.held and not turn.head_only:
             self.hold_input()

@@ -102,8 +102,8 @@ class Socket(_sockets.Socket):
     def __init__(self, raw: socket.socket, tls: Session | None = None, is_relayed: bool = False) -> None:
         self.raw, self.descriptor, self.tls, self.is_relayed = raw, raw.fileno(), tls, is_relayed
         self.unsent_bytes = 0
-        self.may_share, self.queued_frame, self.relayed_bytes = False, b"", 0
-        """For an `Outbox`: whether it may take output, what waits there, and how much this socket has taken."""
+        self.shared_name, self.queued_frame, self.relayed_bytes = b"", b"", 0
+        """For an `Outbox`: its name if that may take output, what waits there, and how much this socket has taken."""
         self._unsent: list[tuple[memoryview, float]] = []
         """Each with its `fresh_until`. Its age is raised, and it is encrypted, only once the kernel has room."""
         self._is_encrypted = False

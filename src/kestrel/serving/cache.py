@@ -217,10 +217,14 @@ class Cache:
 
     def render(self, view: View, minutes: Sequence[int]) -> bytes:
         """The windows as JSON, without brackets. Raises `KeyError` if one is unknown."""
-        if len(minutes) == 1 and minutes[0] >= self.mark.exact_until and not view.has_rows:  # Nearly every update.
-            return b"%b%b}" % (self._opening(minutes[0]), view.counts[minutes[0]])
         campaigns = [*map(view.counts.__getitem__, minutes)]
         return json_windows(self.openings(view, minutes), campaigns)
+
+    def template(self, minutes: Sequence[int]) -> bytes:
+        """`render` for any view without rows, with `%b` for each window's counts. Empty unless all are provisional."""
+        if minutes[0] < self.mark.exact_until:
+            return b""
+        return b",".join([self._opening(minute).replace(b"%", b"%%") + b"%b}" for minute in minutes])
 
     def answer(self, view: View, minutes: range) -> Rendered:
         """`render` for a poll, which is likely to be repeated."""

@@ -11,8 +11,9 @@ from operator import ne
 
 import msgspec
 
-from kestrel import limits
+from kestrel import limits, metrics
 from kestrel.errors import Conflict, Invalid, KestrelError
+from kestrel.http import broadcast
 from kestrel.http.messages import Feed, Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
@@ -30,6 +31,7 @@ LAST_HOUR = -1
 HEARTBEAT_S = 0.7
 """A silent stream gets a message at the first review after this long."""
 
+_AT_ONCE = 128
 _PIECE_BYTES = 16 * limits.KIB
 _CAMPAIGN_BYTES = limits.KIB
 """No campaign's name and counts take more."""
@@ -166,10 +168,10 @@ class Stream(Feed):
         self._send(cache.moment, [*pieces[:-1], b"}"] if pieces else [])
         return self.sent_bytes
 
-    def beat(self, current: Moment) -> None:
-        moment = self._held if self.lacking else current
-        if moment is not None and self.started and not self.congested:
-            self._send(moment, [])
+    def beat_as_before(self) -> None:
+        """While it lacks events, a heartbeat states the last snapshot of which it has them all."""
+        if self._held is not None:
+            self._send(self._held, [])
 
     def keep_waiting(self) -> None:
         """Until its first message, comments show its reader that the gateway is alive."""
@@ -193,6 +195,32 @@ class Stream(Feed):
             pieces = [moment.event, self.view.opening, moment.fields(uptime()), *windows, MESSAGE_END]
             timing = moment.has_lapsed, moment.fresh_until
             is_sent = self.send_pieces(pieces, *timing) if is_large else self.send(b"".join(pieces), *timing)
+
+
+Due = tuple[Stream, bytes, bytes]
+"""A stream, the opening of its message, and its windows."""
+
+
+def send_all(due: list[Due], moment: Moment) -> None:
+    """Short messages go in one pass for each few, which share one look at the clock."""
+    event, now = moment.event, time.monotonic()
+    for start in range(0, len(due), _AT_ONCE):
+        some, fields, streams, messages = due[start : start + _AT_ONCE], moment.fields(uptime()), [], []
+        for stream, opening, windows in some:
+            stream.sent_at = now
+            streams.append(stream)
+            is_short = len(windows) < broadcast.MESSAGE_BYTES
+            messages.append(b"".join((event, opening, fields, windows, MESSAGE_END)) if is_short else b"")
+        left = broadcast.send_each(streams, messages, moment.good_until, moment.fresh_until)
+        if moment.stale:  # Each call of `fields` counts one.
+            metrics.STALE_ANSWERS.inc(max(0, len(some) - len(left) - 1))
+        for stream, opening, windows in map(some.__getitem__, left):
+            while not stream.send(
+                b"".join((event, opening, moment.fields(uptime()), windows, MESSAGE_END)),
+                moment.has_lapsed,
+                moment.fresh_until,
+            ):
+                pass
 
 
 @lru_cache(maxsize=64)

@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -32,10 +33,8 @@ from kestrel.serving.messages import (
     Update,
     selection_of,
 )
-from kestrel.serving.render import MESSAGE_END
-from kestrel.serving.stream import HEARTBEAT_S, Stream, difference, first_minute
+from kestrel.serving.stream import HEARTBEAT_S, Due, Stream, difference, first_minute, send_all
 from kestrel.settings import END_OF_TIME
-from kestrel.times import uptime
 
 Pool = dict[Stream, None]
 """A set that keeps its order."""
@@ -223,10 +222,16 @@ class StreamChannel(Channel):
 
         The writes come last and back to back, since each pushes the interpreter out of the processor's caches.
         """
-        end, due = 0 if effects.relabelled else present_end(cache.mark.time), []
+        end, due = 0 if effects.relabelled else present_end(cache.mark.time), list[Due]()
+        templates = {minutes: cache.template(minutes) for minutes in {*effects.counted.values()} if minutes[-1] < end}
         for view, minutes in effects.counted.items():
             try:
-                windows = cache.render(view, minutes) if minutes[-1] < end and not view.large else b""
+                if view.large or (template := templates.get(minutes)) is None:
+                    windows = b""
+                elif template and not view.has_rows:
+                    windows = template % (*map(view.counts.__getitem__, minutes),)
+                else:
+                    windows = cache.render(view, minutes)
             except KeyError:
                 windows = b""
             for stream in view.streams:
@@ -235,14 +240,7 @@ class StreamChannel(Channel):
                 else:
                     for minute in minutes:
                         self._note((stream,), range(minute, minute + 1), effects)
-        event, fields, has_lapsed = cache.moment.event, cache.moment.fields, cache.moment.has_lapsed
-        now = time.monotonic()
-        for stream, opening, windows in due:
-            stream.sent_at = now
-            while not stream.send(
-                b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)), has_lapsed, cache.moment.fresh_until
-            ):
-                pass
+        send_all(due, cache.moment)
 
     def _note(self, streams: Iterable[Stream], minutes: range, effects: Effects) -> None:
         for stream in streams:
@@ -321,7 +319,10 @@ class StreamChannel(Channel):
             if now > stream.sent_at + source.PATIENCE_S * (1 if stream.after is None else 2):
                 stream.fail(source.unanswered(source.no_quorum(self._host, self.partition), stream.after))
         if self._cache is not None and now > self._beat_at:
-            for stream in [stream for stream in self._streams if stream.sent_at < now - HEARTBEAT_S]:
-                stream.beat(self._cache.moment)
-            self._beat_at = min([now, *(stream.sent_at for stream in self._streams)]) + HEARTBEAT_S
+            silent = [each for each in self._streams if each.sent_at < now - HEARTBEAT_S]
+            silent = [each for each in silent if each.started and not each.congested]
+            for stream in [each for each in silent if each.lacking]:
+                stream.beat_as_before()
+            send_all([(each, each.view.opening, b"") for each in silent if not each.lacking], self._cache.moment)
+            self._beat_at = min([now, *map(attrgetter("sent_at"), self._streams)]) + HEARTBEAT_S
         return bool(self._streams or self._joining)

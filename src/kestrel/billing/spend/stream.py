@@ -18,6 +18,7 @@ from kestrel import levels, limits
 from kestrel.billing import relay
 from kestrel.billing.spend.messages import ReadStates, State, States
 from kestrel.errors import KestrelError
+from kestrel.http import broadcast
 from kestrel.http.api import Api
 from kestrel.http.messages import Feed, Request
 from kestrel.names import partition_of
@@ -138,8 +139,7 @@ class Hub:
             self._feeds[feed] = name = self._joining.pop(feed)
             due.append((feed, firsts[name]))
         for at in range(0, len(due), _FEEDS_IN_TURN):
-            for feed, message in due[at : at + _FEEDS_IN_TURN]:
-                message.send(feed)
+            _send_all(due[at : at + _FEEDS_IN_TURN])
             await asyncio.sleep(0)
 
     def _of(self, advertiser: str | None) -> list[tuple[int, _Followed]]:
@@ -162,16 +162,31 @@ class Hub:
         return _Message(msgspec.json.encode(format_time(as_of) if as_of else None), rest, fresh_until)
 
 
+def _send_all(due: list[tuple[Feed, _Message]]) -> None:
+    """Nearly all feeds get the same message."""
+    feeds_of: defaultdict[int, list[Feed]] = defaultdict(list)
+    for feed, message in due:
+        feeds_of[id(message)].append(feed)
+    for key, message in {id(message): message for _, message in due}.items():
+        message.send(feeds_of[key])
+
+
 class _Message(NamedTuple):
     as_of: bytes
     rest: bytes
     fresh_until: float
 
-    def send(self, feed: Feed) -> None:
+    def send(self, feeds: list[Feed]) -> None:
+        if len(self.rest) < _COPIED_BYTES:
+            opening, until = self._opening()
+            left = broadcast.send_each(feeds, [opening + self.rest] * len(feeds), math.inf, until)
+            feeds = [feeds[index] for index in left]
+        for feed in feeds:
+            opening, until = self._opening()
+            feed.send_pieces([opening, self.rest], fresh_until=until)
+
+    def _opening(self) -> tuple[bytes, float]:
+        """With its `fresh_until`."""
         is_fresh = uptime() < self.fresh_until
         opening = b'data: {"as_of":%b,"stale":%b,' % (self.as_of, b"false" if is_fresh else b"true")
-        until = self.fresh_until if is_fresh else math.inf
-        if len(self.rest) < _COPIED_BYTES:
-            feed.send(opening + self.rest, fresh_until=until)
-        else:
-            feed.send_pieces([opening, self.rest], fresh_until=until)
+        return opening, self.fresh_until if is_fresh else math.inf
