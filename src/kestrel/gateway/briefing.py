@@ -61,6 +61,9 @@ class Briefing(Struct, frozen=True):
     level: int = levels.PREVIOUS
     strain: float = 0.0
     probation: Probation | None = None
+    cluster: str = ""
+    ancestors: tuple[str, ...] = ()
+    """The ids of this cluster, and of those that it descends from. Receipts name them."""
 
 
 class Report(Struct, frozen=True):

@@ -135,7 +135,14 @@ class Readers:
         shared = view.settings, routes, addresses, secrets, view.revoked
         probation, strain = self._node.restore_lock.probation, self.strain()
         return Briefing(
-            *shared, *advice, has_old_secrets=is_stale, level=view.level, strain=strain, probation=probation
+            *shared,
+            *advice,
+            has_old_secrets=is_stale,
+            level=view.level,
+            strain=strain,
+            probation=probation,
+            cluster=view.cluster.id,
+            ancestors=self._node.restore_lock.source(),
         )
 
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:

@@ -109,7 +109,7 @@ class Front:
         self._ingest.strain, self._ingest.on_backlog = self._readers.strain, self._readers.make_room
         server.newcomers.is_behind = self._is_behind
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
-        api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
+        receipts.install(api)
         api.route("POST", "/v1/marks", self._marks.check, Access.INGEST, only_reads=True, body_bytes=CHECK_BYTES)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)
         api.route("GET", "/openapi.json", self._describe, Access.PUBLIC)

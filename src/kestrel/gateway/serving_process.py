@@ -23,6 +23,7 @@ from kestrel.http.server import Server
 from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
+from kestrel.ingest.receipts import RECEIPTS, Receipts
 from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.keyring import Keyring
 from kestrel.log.route import Route
@@ -54,7 +55,7 @@ class BriefedView:
         self.settings, self.clock_bounds, self.level = briefing.settings, briefing.clock_bounds, briefing.level
         self.keyring.is_stale = lambda: briefing.has_old_secrets
         self.keyring.replace(briefing.secrets)
-        self.probation = briefing.probation
+        self.probation, self.ancestors = briefing.probation, briefing.ancestors
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked
         for ended in filter(is_stripe, self.routes.keys() - {route.partition for route in briefing.routes}):
@@ -91,11 +92,12 @@ class ServingProcess:
         api.probation, api.read_clients = lambda: self.view.probation, self._read_clients
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
+        Receipts(self.view.keyring, self.leaders, first.cluster, lambda: self.view.ancestors).install(api)
         stated_clocks = StatedClocks(self.leaders)
         api.note_date = stated_clocks.note_any_client
         self._handover = Handover(end, self._server.adopt)
         self._polls = KnownPolls(self._reads, SocketBatch(self._server))
-        self._answered = POLLS, STREAMS
+        self._answered = POLLS, STREAMS, RECEIPTS
         server = self._server
         server.polls, server.is_relayed = self._polls, setup.tls is not None
         server.outbox = Outbox(channel) if server.is_relayed else None
@@ -133,7 +135,7 @@ class ServingProcess:
         server.avoid(briefing.avoided)
         self._reads.rounds.machine, self._reads.rounds.strain = briefing.overload, briefing.strain
         server.enforce_revocations()
-        self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS
+        self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS, RECEIPTS
         if not briefing.takes_polls:
             self._polls.keep(lambda _: False)
         samples = running_totals() if briefing.with_metrics else []

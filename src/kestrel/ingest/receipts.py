@@ -8,12 +8,15 @@ import msgspec
 
 from kestrel.cluster.leaders import Leaders
 from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.http.api import Access, Api
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.tokens import Signer, decode, encode
 from kestrel.keyring import Keyring
 from kestrel.partition.submit import Archived, Positions
 from kestrel.timeline.stripes import home_of
 
+RECEIPTS = b"GET /v1/receipts/"
+"""Such a request is answered wherever its connection is, since a move costs more than the answer."""
 _PREFIX = "r2."
 _UNNAMED_PREFIX = "r1."
 """Format 1 does not name its cluster."""
@@ -30,6 +33,9 @@ class Receipts:
         self._cluster, self._source = cluster[:_ID_CHARACTERS], source
         self._signer = Signer(secrets, "receipt")
         self._leaders = leaders
+
+    def install(self, api: Api) -> None:
+        api.route("GET", "/v1/receipts/{receipt}", self.get, Access.INGEST)
 
     def issue(self, positions: Mapping[int, Positions]) -> str:
         return self._signer.sign(_PREFIX + encode(msgspec.msgpack.encode((self._cluster, positions))))
