@@ -180,3 +180,15 @@ def test_a_crowd_of_repeated_polls_sees_every_event_and_can_still_pipeline_post_
         assert impressions(crowd[1].answer()[1]["windows"][0]) == sent + 1
         assert cluster.request("DELETE", f"/v1/tokens/{issued['id']}", node=0).status < 300
         assert {status for status, _ in poll_all(crowd[49:])} == {401}
+
+
+def test_a_reader_that_asks_for_a_receipt_stays_in_the_serving_process(cluster: Cluster) -> None:
+    late = event("late", "receipts", time=this_minute() - 60 * MINUTE)
+    receipt, serving = cluster.send([late]).json()["receipt"], serving_process(cluster)
+    with closing(Client(cluster, "receipts")) as client:
+        asked = client.poll().replace(client.poll().split()[1], f"/v1/receipts/{receipt}".encode())
+        assert (client.ask(asked)[0], client.is_held_by(serving)) == (200, False)
+        wait_until(lambda: client.count() == 0 and client.is_held_by(serving), "the connection to move")
+        wait_until(lambda: client.ask(asked) == (200, {"saved": True}), "the late event to be saved")
+        assert client.ask(asked.replace(b"/r2.", b"/r2.x"))[0] == 404
+        assert client.is_held_by(serving)

@@ -76,6 +76,8 @@ class Hub:
         self._partitions: list[_Followed] = []
         self._changes: dict[tuple[str, str | None], State] = {}
         self._woken, self._is_running = asyncio.Event(), False
+        self._common_beat = 0.0
+        """When the feeds of all advertisers need a heartbeat. Any message to them stands for one."""
 
     async def open(self, request: Request) -> Feed:
         source.check_open(self._node)
@@ -93,14 +95,15 @@ class Hub:
         self._partitions, self._changes = [_Followed() for _ in range(self._node.view.settings.partitions)], {}
         tasks = [self._node.spawn(self._follow(*each)) for each in enumerate(self._partitions)]
         try:
-            beat = uptime()
+            self._common_beat = own_beat = uptime()
             while self._feeds or self._joining:
+                beat = min(own_beat, self._common_beat)
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._woken.wait(), max(0, beat - GATHER_S - uptime()))
                 await asyncio.sleep(GATHER_S)
                 self._woken.clear()
-                if is_beat := uptime() >= beat - GATHER_S:
-                    beat = uptime() + HEARTBEAT_S
+                if is_beat := uptime() >= own_beat - GATHER_S:
+                    own_beat = uptime() + HEARTBEAT_S
                 await self._send(is_beat)
         finally:
             self._is_running = False
@@ -130,7 +133,10 @@ class Hub:
         for each in self._changes.values():
             changes[None].append(each)
             changes[each.advertiser].append(each)
-        self._changes, news = {}, {name for name in self._feeds.values() if is_beat or name in changes}
+        self._changes, names = {}, {*self._feeds.values()}
+        news = {name for name in names - {None} if is_beat or name in changes}
+        if changes or uptime() >= self._common_beat - GATHER_S:
+            self._common_beat, news = uptime() + HEARTBEAT_S, news | (names & {None})
         messages = {name: self._message(name, changes.get(name, ())) for name in news}
         due = [(feed, messages[name]) for feed, name in self._feeds.items() if name in messages]
         ready = {name for name in self._joining.values() if all(p.mark or p.has_failed for _, p in self._of(name))}
