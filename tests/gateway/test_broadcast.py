@@ -10,6 +10,7 @@ import pytest
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
 from kestrel.http import broadcast, relay
+from kestrel.http.messages import chunk_of
 from kestrel.net.certificates import Certificates
 from kestrel.serving.render import fresh_for_s
 from kestrel.times import uptime
@@ -44,16 +45,16 @@ def open_feed(web, trust):
 
 
 def send_each(feeds, messages, left):
-    left += (indexes := broadcast.send_each(feeds, messages, math.inf, math.inf))
+    left += (indexes := broadcast.send_each(feeds, [*map(chunk_of, messages)], math.inf, math.inf))
     for index in indexes:
         feeds[index].send(messages[index])
 
 
 def test_short_messages_take_the_one_pass(crowd):
     (web, clients, feeds), left = crowd, []
-    messages = [b"%d" % number for number in range(5)] + [bytes(broadcast.MESSAGE_BYTES + 1)]
+    messages = [b"%d" % number for number in range(6)]
     web.do(partial(send_each, feeds, messages, left))
-    assert ([client.read_chunk() for client in clients], left) == (messages, [5])
+    assert ([client.read_chunk() for client in clients], left) == (messages, [])
 
 
 def test_no_message_is_lost_or_overtaken_while_clients_do_not_read(crowd):
@@ -85,7 +86,7 @@ def test_a_closed_feed_gets_nothing(crowd):
 @pytest.mark.parametrize("crowd", ["tls", "plain"], indirect=True)
 def test_a_message_whose_age_has_lapsed_is_left_to_its_sender(crowd):
     (web, clients, feeds), left = crowd, []
-    web.do(lambda: left.extend(broadcast.send_each(feeds, [b"old"] * 6, uptime() - 1, uptime() + 100)))
+    web.do(lambda: left.extend(broadcast.send_each(feeds, [chunk_of(b"old")] * 6, uptime() - 1, uptime() + 100)))
     web.do(partial(send_each, feeds, [b"new"] * 6, []))
     assert (sorted(left), [client.read_chunk() for client in clients]) == ([*range(6)], [b"new"] * 6)
 
@@ -95,6 +96,6 @@ def test_the_relay_raises_an_age_that_has_lapsed_there(pair, monkeypatch, waited
     ([client], feeds), body = open_feeds(pair, 1), FORMS["small"](260)
     monkeypatch.setattr(relay, "uptime", lambda: STAMPED_AT + waited_ms / 1000)
     times, left = (STAMPED_AT + limits.TRANSIT_S, STAMPED_AT + fresh_for_s(260)), []
-    pair.web.do(lambda: left.extend(broadcast.send_each(feeds, [body], *times)))
+    pair.web.do(lambda: left.extend(broadcast.send_each(feeds, [chunk_of(body)], *times)))
     check(body, client.read_chunk(), waited_ms)
     assert not left

@@ -3,42 +3,31 @@
 import math
 from collections.abc import Sequence
 
-from kestrel import limits
 from kestrel.http._sockets import write_answers
 from kestrel.http.messages import Feed
 from kestrel.http.sockets import Socket, with_room
 from kestrel.times import uptime
 
-MESSAGE_BYTES = 32 * limits.KIB
-"""A longer one is left to `Feed.send`."""
 _LEAST_TIME_S = 1.0
-"""An encrypted message that misses its time ends its connection. So one with less time is left to `Feed.send` too."""
+"""An encrypted message that misses its time ends its connection. So one with less time is left to `Feed.send`."""
 
 
-def send_each(feeds: Sequence[Feed], messages: Sequence[bytes], good_until: float, fresh_until: float) -> list[int]:
-    """The feeds are one server's, and each is named once. The times are as in `Response`.
+def send_each(feeds: Sequence[Feed], chunks: Sequence[bytes], good_until: float, fresh_until: float) -> list[int]:
+    """Each chunk is a message's `chunk_of`, or empty. The feeds are one server's. The times are as in `Response`.
 
     Returns the indexes of the messages that the caller must still send, with `Feed.send`.
     """
-    if not feeds:
-        return []
-    left, indexes, sockets, chunks, outbox = list[int](), list[int](), list[Socket](), list[bytes](), None
-    for index, (feed, message) in enumerate(zip(feeds, messages, strict=True)):
-        if (socket := feed.socket) is None or feed.congested or not 0 < (size := len(message)) <= MESSAGE_BYTES:
-            left.append(index)
-        else:
-            outbox = feed.outbox
-            indexes.append(index)
-            sockets.append(socket)
-            chunks.append(b"%x\r\n%b\r\n" % (size, message))
-    untried = (outbox.write_each if outbox else _write_each)(sockets, chunks, good_until, fresh_until)
-    return left + [indexes[at] for at in untried]
+    ready = [at for at, feed in enumerate(feeds) if feed.socket and not feed.congested and chunks[at]]
+    left = [*set(range(len(feeds))).difference(ready)] if len(ready) < len(feeds) else []
+    if not ready:
+        return left
+    write_each = outbox.write_each if (outbox := feeds[ready[0]].outbox) else _write_each
+    untried = write_each([feeds[at].socket for at in ready], [chunks[at] for at in ready], good_until, fresh_until)
+    return left + [ready[at] for at in untried]
 
 
 def _write_each(sockets: list[Socket], chunks: list[bytes], good_until: float, fresh_until: float) -> list[int]:
     """Straight to the clients. Only a message that is not encrypted yet can be given another age."""
-    if not sockets:
-        return []
     deadline, has_tls = min(good_until, fresh_until), sockets[0].tls is not None
     if sockets[0].is_relayed or (has_tls and deadline < uptime() + _LEAST_TIME_S):
         return [*range(len(sockets))]

@@ -7,12 +7,27 @@ After a shorter wait, the age that it states is raised.
 import math
 import struct
 
+from msgspec import Struct
+
 from kestrel.http import ages
 
 _HEADER = struct.Struct("dQ")
-HEADER_BYTES = _HEADER.size
-header_of = _HEADER.pack
-"""As `header`, with the time first, and without a Python call."""
+
+
+class Message(Struct, array_like=True, gc=False):
+    """A frame that takes the shared channel."""
+
+    name: bytes
+    """Of the relay's local socket."""
+    after_bytes: int
+    """So much of that socket's input comes first."""
+    good_until: float
+    """Until then, its age needs no look."""
+    fresh_until: float
+    content: bytes
+
+    def frame(self) -> bytes:
+        return header(len(self.content), self.fresh_until) + self.content
 
 
 def header(size: int, fresh_until: float) -> bytes:
@@ -22,12 +37,6 @@ def header(size: int, fresh_until: float) -> bytes:
 
 def undated(content: bytes) -> bytes:
     return _HEADER.pack(math.inf, len(content)) + content
-
-
-def lasting(frame: bytes, sent_at: float, until: float) -> bytes | None:
-    """The content of one whole frame, if it stays fresh `until` then."""
-    deadline = _HEADER.unpack_from(frame)[0]
-    return as_of(sent_at, frame[_HEADER.size :], deadline) if deadline >= until else None
 
 
 def as_of(now: float, content: bytes, deadline: float) -> bytes:

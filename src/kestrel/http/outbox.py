@@ -17,20 +17,14 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from kestrel import limits
-from kestrel.http import frames
+from kestrel.http.frames import Message
 from kestrel.http.sockets import Socket
 
-Message = tuple[bytes, int, float, bytes]
-"""The name of the relay's local socket, how many bytes of that come first, until when it needs no look, and a frame."""
-
-BATCH_S = 2.0
-"""The relay writes messages that stay true for this long in one native pass, which sends none after that time."""
 _BATCH_BYTES, _MESSAGE_BYTES = 64 * limits.KIB, 32 * limits.KIB
 _NAME_BYTES = 128
-"""With the rest of a `Message` but its frame."""
+"""With the rest of a `Message` but its content."""
 PACKET_BYTES = 2 * _BATCH_BYTES
 decode = msgspec.msgpack.Decoder(list[Message]).decode
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class Outbox:
@@ -40,6 +34,7 @@ class Outbox:
         channel.setblocking(False)
         self._channel, self._loop = channel, asyncio.get_running_loop()
         self._members = WeakValueDictionary[bytes, Socket]()
+        self._encoder, self._packet = msgspec.msgpack.Encoder(), bytearray()
         self._queue = deque[tuple[Socket, Message]]()
         self._loop.add_reader(channel.fileno(), self._exclude_slow)
 
@@ -61,13 +56,12 @@ class Outbox:
     ) -> list[int]:
         """Returns the indexes of those that it has not taken. The times are as in `Response`."""
         queue, was_empty, untried = self._queue, not self._queue, list[int]()
-        header, unchanged_until = frames.header_of, min(good_until, fresh_until - BATCH_S)
         for index, (local, data) in enumerate(zip(sockets, contents, strict=True)):
-            if local.queued_frame or not (name := local.shared_name) or (size := len(data)) > _MESSAGE_BYTES:
+            if local.queued or not (name := local.shared_name) or len(data) > _MESSAGE_BYTES:
                 untried.append(index)
             else:
-                local.queued_frame = frame = header(fresh_until, size) + data
-                queue.append((local, (name, local.relayed_bytes, unchanged_until, frame)))
+                local.queued = message = Message(name, local.relayed_bytes, good_until, fresh_until, data)
+                queue.append((local, message))
         if was_empty and queue:
             self._loop.call_soon(self._flush)
         return untried
@@ -77,18 +71,19 @@ class Outbox:
             local.write(data, fresh_until)
 
     def _flush(self) -> None:
-        """A frame that its own socket has taken meanwhile is no longer the `queued_frame`."""
+        """A message that its own socket has taken meanwhile is no longer `queued`."""
         self._loop.remove_writer(self._channel.fileno())
         queue = self._queue
         while queue:
             batch, size = dict[Socket, Message](), 0
             while queue and size < _BATCH_BYTES:
                 local, message = queue.popleft()
-                if local.queued_frame is message[3] and local.descriptor >= 0:
+                if local.queued is message and local.descriptor >= 0:
                     batch[local] = message
-                    size += _NAME_BYTES + len(message[3])
+                    size += _NAME_BYTES + len(message.content)
+            self._encoder.encode_into([*batch.values()], self._packet)
             try:
-                self._channel.send(_encode([*batch.values()]), socket.MSG_NOSIGNAL)
+                self._channel.send(self._packet, socket.MSG_NOSIGNAL)
             except BlockingIOError:
                 queue.extendleft(reversed(batch.items()))
                 self._loop.add_writer(self._channel.fileno(), self._flush)
@@ -97,7 +92,7 @@ class Outbox:
                 for local in batch:
                     local.write(b"")
             for local in batch:
-                local.queued_frame = b""
+                local.queued = None
 
     def _exclude_slow(self) -> None:
         with contextlib.suppress(OSError):

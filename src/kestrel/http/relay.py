@@ -24,6 +24,8 @@ from kestrel.overload import TARGET_S
 from kestrel.times import uptime
 
 _READ_BYTES = 256 * limits.KIB
+_BATCH_S = 2.0
+"""Messages that stay true for this long are written in one native pass, which sends none after that time."""
 
 Resume = Callable[[socket.socket, bytes, Delay, Session | None], None]
 """Takes a connection back, with its unanswered input and how that has been held up."""
@@ -70,9 +72,9 @@ class _ServerEnd(_End):
         if self.unsettled:
             self.settle()
 
-    def is_next(self, after_bytes: int, frame: bytes) -> bool:
-        """For a frame from the shared channel. One that is early is kept for its place."""
-        return self.descriptor >= 0 and bool(self._merger.shared(after_bytes, frame))
+    def is_next(self, message: frames.Message) -> bool:
+        """One that is early is kept for its place."""
+        return self.descriptor >= 0 and bool(self._merger.shared(message.after_bytes, message.frame()))
 
     def pass_on(self, data: bytes) -> None:
         if not self.other.unsent_bytes:
@@ -109,6 +111,7 @@ class _ServerEnd(_End):
 
 
 class _ClientEnd(_End):
+    __slots__ = ("merged_bytes",)
     other: _ServerEnd
 
     def __init__(self, client: Socket, poller: Poller, other: _ServerEnd, forget: Callable[[], object]) -> None:
@@ -117,7 +120,7 @@ class _ClientEnd(_End):
         self._forget, self._progress = forget, Progress()
         self._close_at, self.at_end = math.inf, False
         self.merged_bytes = 0
-        """How much of the other end's input has been read, or -1 once that is closed. Here it is one cache miss less."""
+        """How much of the other end's input has been read, or -1 once that is closed."""
         self.resume: Callable[[], None] | None = None
         """Set once the other process has handed the connection back. Its last output must be sent first."""
 
@@ -183,6 +186,7 @@ class Relay:
         self._requests, self._answers = Poller(), _Poller(self._read_channels)
         self._resume, self._stalls = resume, Stalls(uptime)
         self._channels: list[socket.socket] = []
+        self._packet = memoryview(bytearray(outbox.PACKET_BYTES))
         self._links: dict[bytes, _ClientEnd] = {}
         """By the name of their local socket."""
 
@@ -243,31 +247,27 @@ class Relay:
 
     def _read_batch(self, channel: socket.socket) -> bool:
         try:
-            packet = channel.recv(outbox.PACKET_BYTES)
+            messages = outbox.decode(self._packet[: channel.recv_into(self._packet)])  # One at most for each link.
         except BlockingIOError:
             return False
-        messages = outbox.decode(packet)  # One at most for each link.
-        links = [self._links.get(message[0]) for message in messages]
+        links = [self._links.get(message.name) for message in messages]
         roomy, together, contents = with_room([*filter(None, links)]), list[_ClientEnd](), list[bytes]()
-        sent_at, deadline, start = uptime() + TARGET_S, uptime() + outbox.BATCH_S, frames.HEADER_BYTES
-        for link, (_, after_bytes, unchanged_until, frame) in zip(links, messages, strict=True):
-            if link is None or (after_bytes != link.merged_bytes and not link.other.is_next(after_bytes, frame)):
+        sent_at, deadline = uptime() + TARGET_S, uptime() + _BATCH_S
+        for link, message in zip(links, messages, strict=True):
+            if link is None or (message.after_bytes != link.merged_bytes and not link.other.is_next(message)):
                 continue
-            if link.unsent_bytes or link.unsettled or link.descriptor not in roomy:
-                content = None
-            else:
-                content = frame[start:] if sent_at < unchanged_until else frames.lasting(frame, sent_at, deadline)
-            if content is None:
-                link.other.pass_on(frame)
-            else:
-                together.append(link)
-                contents.append(content)
+            if link.unsent_bytes or link.unsettled or link.descriptor not in roomy or message.fresh_until < deadline:
+                link.other.pass_on(message.frame())
+                continue
+            together.append(link)
+            is_good = sent_at < message.good_until
+            contents.append(message.content if is_good else frames.as_of(sent_at, message.content, message.fresh_until))
         for index, rest in write_answers(together, contents, deadline):
             if rest is None or uptime() > deadline:
                 together[index].abort("outdated")
             else:
                 together[index].keep_rest(rest)
-        for name in [each[0] for link, each in zip(links, messages, strict=True) if link and link.unsent_bytes]:
+        for name in [each.name for link, each in zip(links, messages, strict=True) if link and link.unsent_bytes]:
             with contextlib.suppress(OSError):  # Its next message tries again.
                 channel.send(name, socket.MSG_NOSIGNAL)
         return True

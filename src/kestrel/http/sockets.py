@@ -99,11 +99,16 @@ def with_room(clients: Sequence["Socket"]) -> set[int]:
 class Socket(_sockets.Socket):
     """Writes at once what the kernel takes, and keeps the rest. A subclass supplies the three `on_` methods."""
 
+    # A pass over many streams reads these. In the dictionary, each would be another cache miss.
+    __slots__ = ("__dict__", "__weakref__", "queued", "relayed_bytes", "shared_name", "unsent_bytes")
+
     def __init__(self, raw: socket.socket, tls: Session | None = None, is_relayed: bool = False) -> None:
         self.raw, self.descriptor, self.tls, self.is_relayed = raw, raw.fileno(), tls, is_relayed
         self.unsent_bytes = 0
-        self.shared_name, self.queued_frame, self.relayed_bytes = b"", b"", 0
-        """For an `Outbox`: its name if that may take output, what waits there, and how much this socket has taken."""
+        self.shared_name, self.relayed_bytes = b"", 0
+        """For an `Outbox`: its name if that may take output, and how much this socket has taken."""
+        self.queued: frames.Message | None = None
+        """What waits in the outbox."""
         self._unsent: list[tuple[memoryview, float]] = []
         """Each with its `fresh_until`. Its age is raised, and it is encrypted, only once the kernel has room."""
         self._is_encrypted = False
@@ -170,7 +175,8 @@ class Socket(_sockets.Socket):
 
     def _begin_frame(self, size: int, fresh_until: float) -> bytes:
         """A frame that still waits in the outbox goes first, and this way."""
-        opening, self.queued_frame = self.queued_frame + frames.header(size, fresh_until), b""
+        opening = (self.queued.frame() if self.queued else b"") + frames.header(size, fresh_until)
+        self.queued = None
         self.relayed_bytes += len(opening) + size
         return opening
 

@@ -31,7 +31,8 @@ LAST_HOUR = -1
 HEARTBEAT_S = 0.7
 """A silent stream gets a message at the first review after this long."""
 
-_AT_ONCE = 128
+_AT_ONCE, _SHORT_BYTES = 128, 32 * limits.KIB
+_CHUNK_END = MESSAGE_END + b"\r\n"
 _PIECE_BYTES = 16 * limits.KIB
 _CAMPAIGN_BYTES = limits.KIB
 """No campaign's name and counts take more."""
@@ -205,13 +206,15 @@ def send_all(due: list[Due], moment: Moment) -> None:
     """Short messages go in one pass for each few, which share one look at the clock."""
     event, now = moment.event, time.monotonic()
     for start in range(0, len(due), _AT_ONCE):
-        some, fields, streams, messages = due[start : start + _AT_ONCE], moment.fields(uptime()), [], []
+        some, fields, streams, chunks = due[start : start + _AT_ONCE], moment.fields(uptime()), [], []
+        shared = len(event) + len(fields) + len(MESSAGE_END)
         for stream, opening, windows in some:
             stream.sent_at = now
             streams.append(stream)
-            is_short = len(windows) < broadcast.MESSAGE_BYTES
-            messages.append(b"".join((event, opening, fields, windows, MESSAGE_END)) if is_short else b"")
-        left = broadcast.send_each(streams, messages, moment.good_until, moment.fresh_until)
+            size = shared + len(opening) + len(windows)
+            pieces = b"%x\r\n" % size, event, opening, fields, windows, _CHUNK_END
+            chunks.append(b"".join(pieces) if size < _SHORT_BYTES else b"")
+        left = broadcast.send_each(streams, chunks, moment.good_until, moment.fresh_until)
         if moment.stale:  # Each call of `fields` counts one.
             metrics.STALE_ANSWERS.inc(max(0, len(some) - len(left) - 1))
         for stream, opening, windows in map(some.__getitem__, left):

@@ -20,7 +20,7 @@ from kestrel.billing.spend.messages import ReadStates, State, States
 from kestrel.errors import KestrelError
 from kestrel.http import broadcast
 from kestrel.http.api import Api
-from kestrel.http.messages import Feed, Request
+from kestrel.http.messages import Feed, Request, chunk_of
 from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.host import Host
@@ -185,7 +185,7 @@ class _Message(NamedTuple):
     def send(self, feeds: list[Feed]) -> None:
         if len(self.rest) < _COPIED_BYTES:
             opening, until = self._opening()
-            left = broadcast.send_each(feeds, [opening + self.rest] * len(feeds), math.inf, until)
+            left = broadcast.send_each(feeds, [chunk_of(opening + self.rest)] * len(feeds), math.inf, until)
             feeds = [feeds[index] for index in left]
         for feed in feeds:
             opening, until = self._opening()
