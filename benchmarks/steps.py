@@ -20,7 +20,6 @@ import msgspec
 import numpy as np
 import psutil
 
-from kestrel import levels
 from kestrel.bench.events import SERVERS, EventSource, Shape
 from kestrel.bench.rules import LIVE
 from kestrel.counting.decode import Router
@@ -44,7 +43,7 @@ EPOCH = Epoch(1, msgspec.convert(LIVE.document(), Rules))
 
 def write_log(path: Path, minutes: float, extra_bytes: int) -> None:
     source = EventSource(Shape(advertisers=2000, campaigns=20_000, extra_bytes=extra_bytes), seed=1)
-    router = Router(1, level=lambda: levels.NEWEST)
+    router = Router(1)
     random, count = np.random.default_rng(1), GATEWAYS * BATCH
     with path.open("wb") as file:
         for now in range(START_MS, START_MS + int(minutes * MINUTE_MS), TURN_MS):

@@ -1,5 +1,6 @@
 """A queue that serves its lightest clients first. Pure: the caller supplies the time."""
 
+import asyncio
 import bisect
 import heapq
 import math
@@ -7,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from itertools import count
 from operator import itemgetter
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 T = TypeVar("T")
 
@@ -103,3 +104,16 @@ class FairQueue(Generic[T]):
         for entry in self._by_rank:
             entry[_RANK] *= factor * factor if entry[-1] else factor
         heapq.heapify(self._by_rank)
+
+
+class CountingLock(asyncio.Lock):
+    """Its holder can see that others are waiting, and let go sooner."""
+
+    waiting = 0
+
+    async def acquire(self) -> Literal[True]:
+        self.waiting += 1
+        try:
+            return await super().acquire()
+        finally:
+            self.waiting -= 1

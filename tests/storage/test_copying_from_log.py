@@ -22,7 +22,7 @@ from tests.storage.waiting import flip, until
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "STRAGGLER_S", 60)
+    monkeypatch.setattr(files, "GRACE_S", 60)
     monkeypatch.setattr(transfer, "UNPACED_BYTES", 300_000)
     rig = Rig(tmp_path)
     await rig.start(*"abc")

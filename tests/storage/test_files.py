@@ -40,7 +40,7 @@ async def rig(tmp_path, monkeypatch):
     monkeypatch.setattr(duties, "REPAIR_RETRY_S", 0.02)
     monkeypatch.setattr(duties, "SCRUB_REST_S", 0.05)
     monkeypatch.setattr(files, "ROUND_S", 3600)
-    monkeypatch.setattr(files, "STRAGGLER_S", 30)
+    monkeypatch.setattr(files, "GRACE_S", 30)
     rig = Rig(tmp_path)
     await rig.start(*"abcdefg")
     await rig.take_over()
@@ -113,7 +113,7 @@ async def test_so_is_one_on_a_leader_that_was_silent_lately(rig):
 
 
 async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig, monkeypatch):
-    monkeypatch.setattr(files, "STRAGGLER_S", 0)
+    monkeypatch.setattr(files, "GRACE_S", 0)
     monkeypatch.setattr(connection, "HANDSHAKE_S", 3600)
     await rig.stop("c")
     held = []
@@ -131,13 +131,14 @@ async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig
 
 
 async def test_no_urgent_copies_pile_up_for_a_stalled_node_unless_it_is_needed(rig, monkeypatch):
-    monkeypatch.setattr(files, "STRAGGLER_S", 0.05)
+    monkeypatch.setattr(files, "GRACE_S", 0.05)
+    monkeypatch.setattr(files, "STALLED_S", 0.05)
     leader, released = rig.nodes["a"].files, hold_downloads(rig, "c", monkeypatch)
     refs = [rig.write(size=files.SENT_ALONG_BYTES + 1) for _ in range(6)]
     for ref in refs[:5]:
         assert (await leader.spread([ref], "abc"))[0].holders == ("a", "b")
-        monkeypatch.setattr(files, "STRAGGLER_S", 60)  # Only c is late, however busy the machine is.
-    monkeypatch.setattr(files, "STRAGGLER_S", 0.05)
+        monkeypatch.setattr(files, "GRACE_S", 60)  # Only c is late, however busy the machine is.
+    monkeypatch.setattr(files, "GRACE_S", 0.05)
     await rig.stop("b")
     needed = asyncio.ensure_future(leader.spread(refs[5:], "abc"))
     released.set()

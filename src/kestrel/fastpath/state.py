@@ -5,6 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -53,8 +54,8 @@ log = logging.getLogger(__name__)
 STEP_BYTES, STEP_EVENTS = 96 << 20, 750_000
 """The most log that one step of the slow path takes on. A short event takes ten times its size in a step's memory."""
 SPREAD_STEPS = 3
-"""A spread partition that has fallen behind takes this many times as much. Its steps wait for their slowest part and
-for two rounds of copies, so it catches up only by taking fewer."""
+"""A spread partition that has fallen behind takes this many times as much. Each of its steps costs messages and
+files for every stripe, so it catches up sooner by taking fewer."""
 WEIGHED_FROM_BYTES = 2 * STEP_BYTES
 """The size of late events matters only in a backlog. Below this one, they are taken to be of their entry's average."""
 STEP_EVERY_MS = 30_000
@@ -264,8 +265,8 @@ class State:
         """How many full steps of one log the unarchived events would fill."""
         return self._steps_until(self._marks[-1])
 
-    def _steps_until(self, mark: Mark) -> float:
-        start = self._marks[0]
+    def _steps_until(self, mark: Mark, start: Mark | None = None) -> float:
+        start = start or self._marks[0]
         return max((mark.bytes - start.bytes) / STEP_BYTES, (mark.events - start.events) / STEP_EVENTS)
 
     @property
@@ -615,6 +616,15 @@ class State:
         if due or timeline.deferred or self.unarchived_steps > scale or has_changed:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
+
+    def step_after(self, position: int, scale: float) -> Bounds | None:
+        """The step to follow one that ends there, if the log has a full one before the next closing or resize."""
+        timeline, marks, start = self.timeline, self._marks, self.mark_at(position)
+        size = partial(self._steps_until, start=start)
+        limit = self.mark_at(min([timeline.spread.archiving.until, *(each.through for each in timeline.closings[:1])]))
+        through = min(limit, marks[bisect_right(marks, scale * self.steps_at_once, key=size) - 1])
+        is_due = size(limit) > scale and through > start
+        return Bounds(position, through.position, through.time, timeline.exact_until) if is_due else None
 
     def _step_interval(self, scale: float) -> int:
         if not self.unarchived_events:  # Clock ticks alone would keep every file of the node's log.

@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from asyncio import FIRST_COMPLETED
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import accumulate
 from typing import TYPE_CHECKING
 
@@ -40,9 +42,15 @@ ROUND_S = 10.0
 """How often the file store is listed, to notice missing files and to collect garbage."""
 LISTED_PER_S = 2500
 """A partition with very many files sits out some rounds."""
-STRAGGLER_S = 2.0
-"""How long `spread` waits for a third copy, if that node was on time before. Otherwise it is listed later."""
-PACED_STRAGGLER_S = 60.0
+GRACE_S, GRACE_SHARE = 0.1, 0.25
+"""A third copy is on time within so long after the second, plus this share of the time that the second took.
+
+`spread` waits that long only for a node that was on time before. It saves a record, and reading the copy again.
+"""
+SMALL_GRACES = 10
+"""Files that are sent along get this many times `GRACE_S`. Even a slow machine stores them in milliseconds."""
+STALLED_S = 2.0
+"""A node that has not stored urgent files after so long gets no more until it has, unless no other takes them."""
 SENT_ALONG_BYTES = CHUNK_BYTES
 _UNANSWERED_STORES = 64
 """For each node. One that is this far behind is passed over."""
@@ -62,8 +70,10 @@ class Files:
         self.uploads = Uploads(node.network, self._copies, self.transfers, self.holdings)
         self._borrowing = Borrowing(node, self._copies, self.transfers)
         self._storing: set[asyncio.Task[set[str]]] = set()
-        self._unanswered: Counter[str] = Counter()
+        self._unanswered: dict[str, list[float]] = defaultdict(list)
+        """For each node, when its unanswered calls began. Paced ones may take any time, and stand as infinity."""
         self._late: set[str] = set()
+        """Those whose last copy was not on time."""
         self._receiving: set[str] = set()
         self._listing = asyncio.Lock()
         self._tidying: dict[int, asyncio.Task[None]] = {}
@@ -197,8 +207,9 @@ class Files:
         contents = await self._copies.run(at_hand)
         targets = list(dict.fromkeys(nodes))
         others = [name for name in targets if name != self._node.name]
+        began = time.monotonic()
         # A node that has stalled would find a pile of urgent copies on its return. Repair sends them at its pace.
-        reserves = [name for name in others if name in self._late and self._unanswered[name]]
+        reserves = [name for name in others if min(self._unanswered[name], default=began) < began - STALLED_S]
         calls = {name: self._store_on(name, refs, urgency, contents) for name in others if name not in reserves}
 
         def holders() -> tuple[str, ...]:
@@ -214,15 +225,22 @@ class Files:
                         raise DamagedFile(ref.name)
                 failed = ", ".join(name for name in targets if name not in holders())
                 raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
-            patience_s = STRAGGLER_S if reserves else None
+            patience_s = STALLED_S if reserves else None
             if not (pending and (await asyncio.wait(pending, timeout=patience_s, return_when=FIRST_COMPLETED))[0]):
                 calls |= {name: self._store_on(name, refs, urgency, contents) for name in reserves}
                 reserves = []
+        least_s = GRACE_S * (SMALL_GRACES if len(contents) == len(refs) else 1)
+        grace_s = least_s + GRACE_SHARE * (time.monotonic() - began)
+        for name, call in calls.items():
+            call.add_done_callback(partial(self._note_end, name, time.monotonic() + grace_s))
         if awaited := [call for name, call in calls.items() if name not in self._late]:
-            await asyncio.wait(awaited, timeout=STRAGGLER_S if urgency is Urgency.NOW else PACED_STRAGGLER_S)
-        if urgency is Urgency.NOW:
-            self._late = (self._late | calls.keys()) - set(holders())
+            await asyncio.wait(awaited, timeout=grace_s)
+        self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
+
+    def _note_end(self, name: str, deadline: float, call: asyncio.Task[set[str]]) -> None:
+        if not call.cancelled() and call.result() and time.monotonic() <= deadline:
+            self._late.discard(name)
 
     async def spread_or_delete(
         self, refs: Sequence[FileRef], nodes: Iterable[str], urgency: Urgency = Urgency.NOW
@@ -304,17 +322,15 @@ class Files:
     def _store_on(
         self, name: str, refs: Sequence[FileRef], urgency: Urgency, contents: dict[str, bytes]
     ) -> asyncio.Task[set[str]]:
-        started = time.monotonic()
-
         async def store() -> set[str]:
-            if self._unanswered[name] >= _UNANSWERED_STORES:
+            unanswered = self._unanswered[name]
+            if len(unanswered) >= _UNANSWERED_STORES:
                 return set()
-            self._unanswered[name] += 1
-            stored = await self.transfers.store_on(name, refs, urgency, contents)
-            self._unanswered[name] -= 1
-            if stored and time.monotonic() - started < 2 * STRAGGLER_S:
-                self._late.discard(name)
-            return stored
+            unanswered.append(began := time.monotonic() if urgency is Urgency.NOW else math.inf)
+            try:
+                return await self.transfers.store_on(name, refs, urgency, contents)
+            finally:
+                unanswered.remove(began)
 
         call = asyncio.create_task(store())
         self._storing.add(call)

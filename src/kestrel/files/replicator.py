@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import time
 from collections import Counter
@@ -55,6 +54,8 @@ REVIEWED_FILES = 8192
 CALL_REPLICA_S = 2.0
 CALL_HOLDER_S = 20.0
 RETRY_S = 3.0
+ARRIVING_S = 10.0
+"""A file may be published before its third copy has arrived. That node counts as healthy for so long."""
 _FILES_BETWEEN_PAUSES = 256
 _EXAMINED_BETWEEN_PAUSES = 32
 _CALL_S = 5.0
@@ -322,7 +323,8 @@ class FileReplicator:
         return short
 
     def _count_owed(self) -> None:
-        owed = Counter(itertools.chain.from_iterable(self._owed.values()))
+        published, due = self._catalog.published, time.monotonic() - ARRIVING_S
+        owed = Counter(node for name, nodes in self._owed.items() if published.get(name, due) <= due for node in nodes)
         for name in owed.keys() | self._catalog.holders.keys():
             if (holder := self._catalog.holder(name)).owed != owed[name]:
                 holder.owed, holder.due = owed[name], 0.0

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -46,6 +47,9 @@ REPAIR_BYTES_PER_S = 4 * MIB
 """Each repair waits for the background budget no longer than it would take at this rate."""
 UNPACED_BYTES = 3 * CHUNK_BYTES
 """Asked for at once where no budget applies. A request and its wake-ups cost as much as a chunk's bytes."""
+VERIFIED_S = 180.0
+_WORTH_REMEMBERING_BYTES = 16 * MIB
+"""A copy this large is not read again for a `Store` so soon after the last. A move would read each copy twice."""
 _SHUN_S = 60.0
 _EQUALLY_NEAR_S = 0.005
 """A source in a nearer region is asked first. The zones of one region share the work."""
@@ -121,6 +125,7 @@ class Transfers:
         self._bucket_turns = asyncio.Semaphore(_AT_ONCE[Urgency.REPAIR])
         """Apart from the others, so that a bucket that hangs holds up no copy that closing needs."""
         self._silent: dict[str, float] = {}
+        self._verified: dict[str, float] = {}
         self._window = Window()
         node.network.handle(ReadChunk, self._serve)
         node.network.handle(ReadFiles, self._serve_small)
@@ -259,11 +264,25 @@ class Transfers:
         async def pull(ref: FileRef) -> None:
             with contextlib.suppress(KestrelError):
                 here = request.contents is None and await self._copies.run(self._copies.claim, ref.name)
-                await (self.ensure if here else self.download)(ref, request.urgency, request.source)
+                if not (here and await self._is_just_verified(ref)):
+                    await (self.ensure if here else self.download)(ref, request.urgency, request.source)
+                    self._note_verified(ref)
                 stored.add(ref.name)
 
         await asyncio.gather(*(pull(ref) for ref in request.refs if ref.name not in sent))
         return stored
+
+    def _note_verified(self, ref: FileRef) -> None:
+        if ref.size >= _WORTH_REMEMBERING_BYTES:
+            now = time.monotonic()
+            self._verified = {name: at for name, at in self._verified.items() if at > now - VERIFIED_S}
+            self._verified[ref.name] = now
+
+    async def _is_just_verified(self, ref: FileRef) -> bool:
+        if self._verified.get(ref.name, -math.inf) > time.monotonic() - VERIFIED_S:
+            with contextlib.suppress(UnreadableFile):
+                return await self._copies.run(self._copies.store.has, ref)
+        return False
 
     async def _serve(self, request: ReadChunk) -> bytes:
         try:

@@ -9,6 +9,7 @@ import asyncio
 
 from kestrel.cluster import changes, layouts
 from kestrel.errors import Unavailable
+from kestrel.fair import CountingLock
 from kestrel.fastpath.state import Bounds, State
 from kestrel.log.messages import Fitness
 from kestrel.log.route import Route
@@ -37,6 +38,7 @@ FROZEN_S = 10.0
 class Home(Shard):
     def __init__(self, node: Host, route: Route) -> None:
         super().__init__(node, route)
+        self.stepping: CountingLock = CountingLock()
         self.replaying = asyncio.Lock()
         self.screen, self.rounds, self.resizing = Screen(), Rounds(), Resizing()
         self.expired_at = node.now().monotonic

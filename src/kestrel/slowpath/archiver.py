@@ -5,6 +5,7 @@ The home plans each job and publishes its result. Its own log does them in proce
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
@@ -27,11 +28,14 @@ from kestrel.timeline.records import Cutover, Rewrite
 COMPACTION_MARGIN_BYTES = 4096 * MIB
 """Replaced files stay for over a minute, so jobs that each fit can fill a disk together."""
 
+OnWritten = Callable[[Cutover], None]
+"""Called once the shard has written a part, and is free for other work. The files may have no copies yet."""
+
 
 class Archiver(Protocol):
     """A home's handle on one shard. The files of a result have their copies, and are noted in `unpublished`."""
 
-    async def archive(self, step: Step, unpublished: Unpublished) -> Cutover:
+    async def archive(self, step: Step, unpublished: Unpublished, on_written: OnWritten) -> Cutover:
         """Raises `NeedsOlderFiles` if the step must be given more files."""
 
     async def seal(self, sealing: Sealing) -> RunRef | None:
@@ -49,8 +53,8 @@ class LocalArchiver:
     shard: Shard
     patience: Patience = field(default_factory=Patience)
 
-    async def archive(self, step: Step, unpublished: Unpublished) -> Cutover:
-        cutover = await self.write_part(step)
+    async def archive(self, step: Step, unpublished: Unpublished, on_written: OnWritten) -> Cutover:
+        on_written(cutover := await self.write_part(step))
         route = self.shard.replica.route
         cutover = await self.copy_part(cutover)
         unpublished.add(cutover.files, route)
@@ -68,15 +72,16 @@ class LocalArchiver:
         return replace(rewrite, added=tuple(added))
 
     async def write_part(self, step: Step) -> Cutover:
-        """The caller holds `Shard.stepping`. The files have no copies yet."""
+        """The caller holds `Shard.stepping`. This node is the files' only holder."""
         timeline, archived = self.shard.timeline, self.shard.timeline.archived
         run = partial(self.node.workers.run, "step", run_step, replace(step, loaded=self.shard.state.take_keys()))
         try:
-            return await self.patience.run(run, lambda: bool(timeline.closings) and timeline.closes_by_time)
+            cutover = await self.patience.run(run, lambda: bool(timeline.closings) and timeline.closes_by_time)
         except Damaged as error:
             if timeline.archived == archived:  # Otherwise the part was outdated, and its entries are gone.
                 self.node.replication.rejoin(self.shard, error)
             raise Unavailable(str(error)) from error
+        return replace(cutover, files=tuple(replace(file, holders=(self.node.name,)) for file in cutover.files))
 
     async def copy_part(self, cutover: Cutover) -> Cutover:
         try:

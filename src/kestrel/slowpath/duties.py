@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import asyncio
+from collections import deque
 from collections.abc import Iterable
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.errors import Unavailable
+from kestrel.fastpath.state import Bounds
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.partition.home import Home
@@ -17,9 +21,9 @@ from kestrel.slowpath.archiver import Archiver, LocalArchiver
 from kestrel.slowpath.compaction import Job, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
-from kestrel.slowpath.parts import all_of, join, run_part, run_parts, seal_parts
+from kestrel.slowpath.parts import Parts, all_of, join, run_part, run_parts, seal_parts, written_by_stripes
 from kestrel.slowpath.patience import Patience
-from kestrel.slowpath.step import Step
+from kestrel.slowpath.step import STEPS_AT_ONCE, Outrun, Step
 from kestrel.slowpath.striped_counting import count_closing
 from kestrel.slowpath.unpublished import Unpublished
 from kestrel.slowpath.untried import at_fault, exempting
@@ -29,72 +33,124 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Expire, Missing
 from kestrel.timeline.timeline import Timeline
 
+DUTY = "slow path"
+LOOK_EVERY_S = 0.1
 LONGEST_HOLD_MS = 7 * 86_400_000
 EXPIRY_SPEED = 10
 """The retention floor rises at most this many times as fast as time passes, so clocks that jump delete little."""
 
 
+class _Begun(NamedTuple):
+    """A step that is not yet published."""
+
+    job: Step
+    parts: Parts
+    cutover: asyncio.Task[Cutover]
+
+    def end(self) -> None:
+        self.cutover.cancel()
+        self.cutover.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self.parts.unpublished.release()
+
+
 async def step(node: Host, partition: Home, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
     with node.workers.scales.attempt("step", partition.number) as scale:
-        return await _step(node, partition, LocalArchiver(node, partition, patience), scale)
+        async with partition.stepping:
+            return await _steps(node, partition, LocalArchiver(node, partition, patience), scale)
 
 
-async def _step(node: Host, partition: Home, own: Archiver, scale: float) -> bool:
-    async with partition.stepping, Unpublished(node) as unpublished:
-        bounds, timeline = partition.next_step(scale), partition.timeline
-        if bounds is None:
-            return False
-        job = Step(
-            partition=partition.number,
-            settings=timeline.settings,
-            after=bounds.after,
-            through=bounds.through,
-            through_time=bounds.through_time,
-            closed_until=timeline.exact_until,
-            close_until=bounds.close_until,
-            switched=timeline.switched,
-            schedule=list(timeline.fold_schedule()),
-            files=(),
-            entries=partition.log.locate(bounds.after, bounds.through),
-            ends_era=bounds.through == timeline.spread.archiving.until,
-        ).with_files(timeline)
-        try:
-            cutover = await _archive(node, partition, own, job, unpublished)
-            cutover = replace(cutover, files=await unpublished.confirm(cutover.files))
-        except DefinitionFailed as error:
-            if found := at_fault(timeline, error):
-                return await partition.propose(exempting(timeline, found))
-            raise
-        except Fetching as error:
-            return await partition.propose(Missing(error.names))
-        except Unfetchable as error:
-            partition.trouble.note("slow path", error)
-            return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
-        if (published := await partition.propose(cutover)) and _may_seal(partition, job):
-            await seal_parts(node, partition, own, job)
-        return published
+async def _steps(node: Host, partition: Home, own: Archiver, scale: float) -> bool:
+    """If another step is due before this one is published, each shard begins it as soon as it is free.
+
+    They are published in order. If one is not, those after it are dropped. See `journal/steps-that-overlap.md`.
+    """
+    if (bounds := partition.next_step(scale)) is None:
+        return False
+    begun, timeline = deque([_begin(node, partition, own, bounds, ())]), partition.timeline
+    try:
+        while begun:
+            while not (await asyncio.wait([begun[0].cutover], timeout=LOOK_EVERY_S))[0]:
+                if len(begun) < STEPS_AT_ONCE and (bounds := _step_after(partition, begun[-1].job, scale)):
+                    begun.append(_begin(node, partition, own, bounds, begun))
+            if not await _publish(node, partition, own, begun[0]):
+                return False
+            if timeline.archived != begun[0].job.through:
+                break
+            begun.popleft().end()
+        return True
+    finally:
+        for each in begun:
+            each.end()
 
 
-async def _archive(node: Host, partition: Home, own: Archiver, job: Step, unpublished: Unpublished) -> Cutover:
-    """The home's part runs beside the stripes', unless it needs theirs."""
+def _step_after(partition: Home, last: Step, scale: float) -> Bounds | None:
+    """Shards meet at closings and resizes, for whoever wants the archive to stand still, and in any trouble."""
+    timeline = partition.timeline
+    is_last = last.close_until > last.closed_until or last.ends_era or partition.stepping.waiting
+    is_broken = any(stripe.broken for stripe in timeline.spread.archiving.stripes)
+    if is_last or is_broken or timeline.absent or timeline.deferred or DUTY in partition.trouble:
+        return None
+    return partition.state.step_after(last.through, scale)
+
+
+def _begin(node: Host, partition: Home, own: Archiver, bounds: Bounds, earlier: Iterable[_Begun]) -> _Begun:
+    timeline, parts = partition.timeline, Parts(node, (each.parts for each in earlier))
+    job = Step(
+        partition=partition.number,
+        settings=timeline.settings,
+        after=bounds.after,
+        through=bounds.through,
+        through_time=bounds.through_time,
+        closed_until=timeline.exact_until,
+        close_until=bounds.close_until,
+        switched=timeline.switched,
+        schedule=list(timeline.fold_schedule()),
+        files=(),
+        entries=partition.log.locate(bounds.after, bounds.through),
+        ends_era=bounds.through == timeline.spread.archiving.until,
+    ).with_files(timeline)
+    return _Begun(job, parts, asyncio.create_task(_archive(node, partition, own, job, parts)))
+
+
+async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun) -> bool:
+    """Logs the step's result, or else what kept it from one. Returns whether the next step may begin at once."""
+    timeline = partition.timeline
+    try:
+        cutover = step.cutover.result()
+        cutover = replace(cutover, files=await step.parts.unpublished.confirm(cutover.files))
+    except Outrun:
+        return True
+    except DefinitionFailed as error:
+        if found := at_fault(timeline, error):
+            return await partition.propose(exempting(timeline, found))
+        raise
+    except Fetching as error:
+        return await partition.propose(Missing(error.names))
+    except Unfetchable as error:
+        partition.trouble.note(DUTY, error)
+        return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
+    if (published := await partition.propose(cutover)) and _may_seal(partition, step.job):
+        await seal_parts(node, partition, own, step.job)
+    return published
+
+
+async def _archive(node: Host, partition: Home, own: Archiver, job: Step, parts: Parts) -> Cutover:
+    """The home's part runs beside the stripes'. If it needs their counts, it runs beside their copying."""
 
     async def own_part(job: Step) -> list[Cutover]:
-        return [await run_part(own, timeline, job, unpublished)]
+        if job.closed_until < job.close_until and timeline.has_striped_windows:
+            written = await written_by_stripes(node, timeline, parts)
+            job = replace(job, striped_counts=await count_closing(node, partition, job, written))
+        return [await run_part(own, timeline, job, parts)]
 
     timeline = partition.timeline
     if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
         raise Unavailable("the next round has yet to tell the stripes that this log has lost records")
-    if job.closed_until < job.close_until and timeline.has_striped_windows:
-        parts = await run_parts(node, timeline, job, unpublished)
-        written = [file for part in parts for file in part.files]
-        counts = await count_closing(node, partition, job, written)
-        (first,) = await own_part(replace(job, striped_counts=counts))
-    elif timeline.spread.archiving.stripes:
-        parts, (first,) = await all_of([run_parts(node, timeline, job, unpublished), own_part(job)])
-    else:
-        parts, (first,) = [], await own_part(job)
-    return join(first, parts)
+    if not timeline.spread.archiving.stripes:
+        return (await own_part(job))[0]
+    others, (first,) = await all_of([run_parts(node, timeline, job, parts), own_part(job)])
+    return join(first, others)
 
 
 def _may_seal(partition: Home, job: Step) -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Iterable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from kestrel.slowpath.unpublished import Unpublished
 from kestrel.storage.missing import Fetching
 from kestrel.storage.wal import Located
 from kestrel.timeline.absences import joined
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Sealed, SealedStripes
 from kestrel.timeline.revisions import ADVERTISERS
 from kestrel.timeline.timeline import Timeline
@@ -42,33 +44,66 @@ async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def run_part(archiver: Archiver, timeline: Timeline, step: Step, unpublished: Unpublished) -> Cutover:
+class Parts:
+    """One step's parts as they come in. A shard begins its part once it has written those of the steps before."""
+
+    def __init__(self, node: Host, earlier: Iterable[Parts] = ()) -> None:
+        self.unpublished = Unpublished(node)
+        self._written: dict[int, asyncio.Future[Cutover]] = defaultdict(asyncio.Future)
+        self._earlier = [each._written for each in earlier]
+
+    async def written(self, log: int) -> Cutover:
+        """The files may have no copies yet."""
+        return await asyncio.shield(self._written[log])
+
+    async def written_before(self, log: int) -> list[Cutover]:
+        return [await asyncio.shield(each[log]) for each in self._earlier]
+
+    def note_written(self, log: int, part: Cutover) -> None:
+        if not self._written[log].done():
+            self._written[log].set_result(part)
+
+
+async def run_part(archiver: Archiver, timeline: Timeline, step: Step, parts: Parts) -> Cutover:
+    if earlier := await parts.written_before(step.partition):
+        step = step.with_files(timeline, earlier=earlier)
     while True:
         try:
-            return await archiver.archive(step, unpublished)
+            return await archiver.archive(step, parts.unpublished, partial(parts.note_written, step.partition))
         except NeedsOlderFiles as error:
-            step = step.with_files(timeline, error.minutes)
+            step = step.with_files(timeline, error.minutes, earlier)
         except Fetching:
             if not (timeline.closings and step.may_defer):
                 raise
             step = replace(step, defers=True)
 
 
-async def run_parts(node: Host, timeline: Timeline, step: Step, unpublished: Unpublished) -> list[Cutover]:
+async def run_parts(node: Host, timeline: Timeline, step: Step, parts: Parts) -> list[Cutover]:
     """Those of the stripes. `step` is the home's own part."""
     for stripe in timeline.spread.archiving.stripes:
         # A step would pass over those events, and their cursors and receipts would then look sound.
         if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_by_dropping(stripe.gathered):
             raise Unavailable(f"log {stripe.number} is gone, and the next round has yet to note its events as lost")
-    parts = [(archiver, _part(timeline, step, index)) for index, archiver in _standing(node, timeline)]
-    return await all_of(run_part(archiver, timeline, part, unpublished) for archiver, part in parts)
+    own = [(archiver, _part(timeline, step, index)) for index, archiver in _standing(node, timeline, step.after)]
+    return await all_of(run_part(archiver, timeline, part, parts) for archiver, part in own)
 
 
-def _standing(node: Host, timeline: Timeline) -> list[tuple[int, Archiver]]:
-    """The stripes, with their indexes. A home that has lost records may have stripes whose logs are deleted."""
+async def written_by_stripes(node: Host, timeline: Timeline, parts: Parts) -> list[FileRef]:
+    logs = [archiver.stripe for _, archiver in _standing(node, timeline)]
+    return [file for log in logs for file in (await parts.written(log)).files]
+
+
+def _standing(node: Host, timeline: Timeline, after: int = 0) -> list[tuple[int, RemoteArchiver]]:
+    """The stripes, with their indexes. A home that has lost records may have stripes whose logs are deleted.
+
+    Their next parts begin at the home's position `after`, or else at the archive's end.
+    """
+    era = timeline.spread.archiving
+    taken = [each for each in timeline.spread.rounds_of(era) if each.position <= after]
+    starts = [through for through, _ in taken[-1].stretches] if taken else [each.archived for each in era.stripes]
     return [
-        (index, RemoteArchiver(node, timeline, stripe.number, stripe.archived))
-        for index, stripe in enumerate(timeline.spread.archiving.stripes)
+        (index, RemoteArchiver(node, timeline, stripe.number, starts[index]))
+        for index, stripe in enumerate(era.stripes)
         if not layouts.has_ended(node.view.documents, stripe.number)
     ]
 
@@ -77,7 +112,7 @@ def _part(timeline: Timeline, step: Step, index: int) -> Step:
     stripes, stretches = (era := timeline.spread.archiving).stripes, []
     for each in timeline.spread.rounds_of(era):
         through, events = each.stretches[index]
-        if each.position <= step.through and events:
+        if step.after < each.position <= step.through and events:
             first = each.position - sum(later for _, later in each.stretches[index:])
             stretches.append(Placed(through, first, events))
     stripe, lineage = stripes[index], timeline.lineage((index, len(stripes)))

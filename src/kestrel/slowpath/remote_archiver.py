@@ -5,26 +5,27 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
+from typing import Annotated, TypeVar
 from weakref import WeakKeyDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.cluster import layouts
-from kestrel.errors import Unavailable
+from kestrel.errors import KestrelError, Unavailable
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.shard import STUCK_S
 from kestrel.partition.stripe import StripeShard
-from kestrel.slowpath.archiver import LocalArchiver
+from kestrel.slowpath.archiver import LocalArchiver, OnWritten
 from kestrel.slowpath.compaction import Job
 from kestrel.slowpath.failures import REPORTED, Failure
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.patience import Patience
-from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step
+from kestrel.slowpath.step import STEPS_AT_ONCE, NeedsOlderFiles, Sealing, Step
 from kestrel.slowpath.unpublished import Unpublished, route_of
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef, RunRef
@@ -49,6 +50,10 @@ class RunPart(Struct, frozen=True):
     step: Step
     after: int
     """Where the part begins in the stripe's log."""
+    answers_early: Annotated[bool, levels.Since(7)] = False
+    """Answer once the files are written, and copy them meanwhile."""
+    written: Annotated[str, levels.Since(7)] = ""
+    """The first file of such an answer. Answer once they have their copies. A new leader does the part again."""
 
 
 class PartDone(Struct, frozen=True):
@@ -97,18 +102,18 @@ class RemoteArchiver:
     archived: int = 0
     """Where the stripe's next part begins in its log."""
 
-    async def archive(self, step: Step, unpublished: Unpublished) -> Cutover:
+    async def archive(self, step: Step, unpublished: Unpublished, on_written: OnWritten) -> Cutover:
         route = route_of(self.node, self.stripe)
-        done = await self._call(RunPart(step, self.archived), PartDone)
-        if done.failure:
-            raise done.failure.error()
-        if done.cutover is None:
-            raise NeedsOlderFiles(done.older_minutes)
-        unpublished.add(done.cutover.files, route)
-        if blocks := [file for file in done.cutover.files if file.kind == "block"]:
+        # If a broken stripe did its part twice, the second might have fewer events than the home has counted.
+        early = self.timeline.level >= 7 and not step.may_lack_events
+        on_written(cutover := await self._run(RunPart(step, self.archived, answers_early=early)))
+        if early and cutover.files:
+            cutover = await self._run(RunPart(step, self.archived, written=cutover.files[0].name))
+        unpublished.add(cutover.files, route)
+        if blocks := [file for file in cutover.files if file.kind == "block"]:
             with suppress(Unfetchable, TimeoutError):
                 await asyncio.wait_for(self.node.files.fetch(blocks), BLOCKS_S)
-        return done.cutover
+        return cutover
 
     async def seal(self, sealing: Sealing) -> RunRef | None:
         return (await self._call(SealPart(sealing), PartSealed)).run
@@ -121,6 +126,14 @@ class RemoteArchiver:
         unpublished.add(rewrite.added, route)
         added = await self._call(CopyMerged(self.stripe, rewrite.added), tuple[FileRef, ...], timeout_s)
         return replace(rewrite, added=added)
+
+    async def _run(self, request: RunPart) -> Cutover:
+        done = await self._call(request, PartDone)
+        if done.failure:
+            raise done.failure.error()
+        if done.cutover is None:
+            raise NeedsOlderFiles(done.older_minutes)
+        return done.cutover
 
     async def _call(self, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S) -> T:
         return await call_stripe(self.node, self.timeline, self.stripe, request, reply_type, timeout_s)
@@ -143,6 +156,15 @@ async def call_stripe(
 # A stripe's side
 
 
+@dataclass
+class _Work:
+    """What a stripe's leader keeps between its home's requests."""
+
+    patience: Patience = field(default_factory=Patience)
+    copying: dict[str, asyncio.Task[Cutover | KestrelError]] = field(default_factory=dict)
+    """The last few parts that were answered early, by their first file."""
+
+
 def install(node: Host) -> None:
     node.network.handle(RunPart, partial(_answer_part, node, WeakKeyDictionary()))
     node.network.handle(SealPart, partial(_seal, node))
@@ -160,25 +182,31 @@ def giving_way_if_stuck(*stripes: StripeShard) -> Iterator[None]:
             timer.cancel()
 
 
-async def _answer_part(node: Host, patience: WeakKeyDictionary[StripeShard, Patience], request: RunPart) -> PartDone:
+async def _answer_part(node: Host, work: WeakKeyDictionary[StripeShard, _Work], request: RunPart) -> PartDone:
     """Every step waits for it, so a leader whose parts keep failing, or never end, gives way."""
     stripe = node.replication.leading_stripe(request.step.partition)
     failing_since, began, done = stripe.failing_since, node.now().monotonic, PartDone()
     try:
         with giving_way_if_stuck(stripe):
-            done = await _run_part(LocalArchiver(node, stripe, patience.setdefault(stripe, Patience())), request)
+            own = work.setdefault(stripe, _Work())
+            done = await _run_part(LocalArchiver(node, stripe, own.patience), own, request)
         return done
     finally:
         if done.cutover:
-            failing_since.parts = None
+            if not (request.answers_early and done.cutover.files):  # Otherwise its copies may yet fail.
+                failing_since.parts = None
         elif not done.older_minutes:
             failing_since.parts = failing_since.parts or began
             if stripe.leading and node.now().monotonic > failing_since.parts + FAILING_S:
                 stripe.shun()
 
 
-async def _run_part(archiver: LocalArchiver, request: RunPart) -> PartDone:
+async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> PartDone:
     stripe, step = archiver.shard, request.step
+    if copying := work.copying.get(request.written):
+        if isinstance(outcome := await asyncio.shield(copying), KestrelError):
+            raise outcome
+        return PartDone(outcome)
     async with stripe.stepping:
         state, through = stripe.state, step.stretches[-1].through if step.stretches else request.after
         lacks_some = request.after < state.timeline.archived or state.timeline.has_lost(through)
@@ -191,7 +219,18 @@ async def _run_part(archiver: LocalArchiver, request: RunPart) -> PartDone:
             return PartDone(older_minutes=error.minutes)
         except REPORTED as error:
             return PartDone(failure=Failure.of(error))
-    return PartDone(await archiver.copy_part(cutover))
+    if not (request.answers_early and cutover.files):
+        return PartDone(await archiver.copy_part(cutover))
+    work.copying = dict([*work.copying.items()][-STEPS_AT_ONCE:])
+    work.copying[cutover.files[0].name] = stripe.node.spawn(_copy_part(archiver, cutover))
+    return PartDone(cutover)
+
+
+async def _copy_part(archiver: LocalArchiver, cutover: Cutover) -> Cutover | KestrelError:
+    try:
+        return await archiver.copy_part(cutover)
+    except KestrelError as error:
+        return error
 
 
 async def _seal(node: Host, request: SealPart) -> PartSealed:

@@ -61,6 +61,8 @@ _ORDERED_BITS = 13
 _USUAL_ROW_BYTES = 200
 MOST_DEFERRED = 500_000
 """Each step that defers writes the last one's deferred records again. Beyond this many, they are held instead."""
+STEPS_AT_ONCE = 4
+"""Steps that have begun, and are not yet published. A shard writes one of them at a time."""
 RECENT_MINUTES = 60
 """A step is given the files of this many closed minutes unasked. Most late records fall there."""
 
@@ -125,8 +127,13 @@ class Step(Struct, frozen=True):
         """Whether other logs take part in the step too."""
         return self.lineage.share is not None or not self.lineage.takes_impressions
 
-    def with_files(self, timeline: Timeline, older_minutes: tuple[int, ...] = ()) -> "Step":
-        """With only the files that it will probably read, since a whole catalog is slow to send to a worker."""
+    def with_files(
+        self, timeline: Timeline, older_minutes: tuple[int, ...] = (), earlier: Sequence[Cutover] = ()
+    ) -> "Step":
+        """With only the files that it will probably read, since a whole catalog is slow to send to a worker.
+
+        `earlier` has this log's parts of the steps just before, which may not be published yet.
+        """
         since, older = self.settings.dedup_start(self.closed_until) - RECENT_MINUTES, Minutes(*older_minutes)
         lineage, deferred = timeline.lineage(share := self.lineage.share), None if share else timeline.deferred
         deferred = deferred and replace(deferred, file=timeline.files[deferred.file.name])
@@ -137,12 +144,27 @@ class Step(Struct, frozen=True):
             for file in timeline.table.search(kind, lambda start, end: end > since or older.overlaps(start, end), share)
             if file.name not in without
         ]
+        if earlier:
+            files += _unpublished_files(timeline, self, earlier)
         if timeline.spread.serials:
             others = {file.stem for file in files if file.kind == "archive" and not lineage.may_need(file)}
             files = [file for file in files if file.stem not in others]
         runs = timeline.spread.runs_of(share, timeline.spread.archiving) if share else list(timeline.runs)
         step = replace(self, absent=list(timeline.absent.values()), runs=runs, deferred=deferred, lineage=lineage)
         return replace(step, files=files, files_since=since, older_minutes=older_minutes, refolded=timeline.refolded)
+
+
+def _unpublished_files(timeline: Timeline, step: Step, earlier: Sequence[Cutover]) -> list[FileRef]:
+    """With the timeline's files, they must hold each of the log's records before the step exactly once."""
+    waiting = [part for part in earlier if part.through > timeline.archived]
+    has_gap = [timeline.archived, *(part.through for part in waiting)] != [*(part.after for part in waiting), step.after]
+    if has_gap or timeline.absent or timeline.deferred or any(part.deferred for part in waiting):
+        raise Outrun("the step before did not end as planned")
+    return [file for part in waiting for file in part.files if file.kind in ("archive", "index")]
+
+
+class Outrun(Unavailable):
+    """A step began before the last was published, and must begin again from what was."""
 
 
 def _files_of(deferred: Absence | None) -> tuple[str, ...]:
@@ -168,14 +190,15 @@ class _Folded(NamedTuple):
 
 @dataclass
 class _Rolling:
-    """A fold at position `through`, and its verdicts on the events after `after`.
+    """A fold at position `through`, and its verdicts on the events of its last few steps.
 
-    A step that was never published is run again, perhaps over more entries. The verdicts spare it a rewind.
+    Steps that were never published are run again, perhaps with other bounds. The verdicts spare them a rewind.
     """
 
     fold: Fold
     closed_until: int
-    after: int
+    starts: list[int]
+    """Where those steps began."""
     through: int
     epoch: int
     """The one in force when it last counted."""
@@ -183,9 +206,13 @@ class _Rolling:
     """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
-    duplicate: bytearray = field(default_factory=bytearray)
-    waiting: dict[tuple[int, bool], _Folded] = field(default_factory=dict)
-    """The records of a step that has asked for more files or parts of them, by its `through` and `deferred`."""
+    duplicates: Integers = field(default_factory=lambda: np.empty(0, np.int64))
+    """Their positions, in ascending order."""
+    waiting: dict[tuple[int, int, bool], _Folded] = field(default_factory=dict)
+    """The records of a step that has asked for more files or parts of them, by its bounds and `deferred`."""
+
+    def duplicates_in(self, after: int, through: int) -> Integers:
+        return self.duplicates[slice(*self.duplicates.searchsorted((after, through), "right"))]
 
 
 _rolling: dict[tuple[Path, int], _Rolling] = {}
@@ -204,7 +231,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     if state.epoch != (in_force := step.schedule[-1][1].number):
         counted_until = [minute + 1 for minute, _, _ in state.fold.counter.changed()]
         state.epoch, state.outdated_until = in_force, max([state.outdated_until, *counted_until])
-    waiting, state.waiting, key = state.waiting, {}, (step.through, bool(earlier))
+    waiting, state.waiting, key = state.waiting, {}, (step.after, step.through, bool(earlier))
     try:
         records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
     except DamagedRun as error:
@@ -361,15 +388,19 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)
-        reach = step.closed_until, step.after, step.after
-        return _Rolling(state.fold, *reach, state.epoch, state.basis, state.outdated_until)
-    if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
+        kept = state.starts if state.closed_until == step.closed_until else []
+        state.closed_until, state.starts = step.closed_until, [*dict.fromkeys([*kept, step.after])][-STEPS_AT_ONCE:]
+        state.duplicates = state.duplicates_in(state.starts[0], state.through)
+        return state
+    is_repeat = state and state.closed_until == step.closed_until and state.starts[0] <= step.after < state.through
+    # Its counts can't be rewound, but only a closing needs them.
+    if state and is_repeat and (state.through <= step.through or step.close_until == step.closed_until):
         return state
     fold = Fold(step.settings)
     is_current = step.loaded.basis == (step.refolded, step.lineage.opened) and not step.may_lack_events
     scope = step.files, step.closed_until, step.schedule, step.runs
     restore_fold(store, fold, *scope, lineage=step.lineage, loaded=step.loaded if is_current else NOTHING)
-    return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number, basis)
+    return _Rolling(fold, step.closed_until, [step.after], step.after, step.schedule[-1][1].number, basis)
 
 
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
@@ -397,9 +428,10 @@ def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
     if records := packer.finish():
         # Folding comes after packing, so that a rule judges each distinct value once and not each record.
         for start in range(records.position.searchsorted(state.through, "right"), len(records), FOLD_ROWS):
-            state.duplicate += (_fold(step, state, records, slice(start, start + FOLD_ROWS)) & DUPLICATE).tobytes()
-        records.duplicate[len(records) - len(state.duplicate) :] = np.frombuffer(state.duplicate, np.bool_)
-    state.through = reached
+            found = _fold(step, state, records, rows := slice(start, start + FOLD_ROWS)) & DUPLICATE
+            state.duplicates = np.concatenate([state.duplicates, records.position[rows][found.nonzero()]])
+        records.duplicate[records.position.searchsorted(state.duplicates_in(step.after, reached))] = True
+    state.through = max(state.through, reached)
     return _Folded(records, reached, through_time)
 
 

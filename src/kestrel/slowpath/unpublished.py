@@ -28,6 +28,9 @@ class Unpublished:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        self.release()
+
+    def release(self) -> None:
         self._node.files.spreading.difference_update(self._routes)
 
     def add(self, files: Iterable[FileRef], route: Route) -> None:
