@@ -1,6 +1,6 @@
 """Steps so small, and copies so slow, that several steps are nearly always under way.
 
-    python -m tests.simulator.overlapping FIRST_SEED SEEDS
+python -m tests.simulator.overlapping FIRST_SEED SEEDS
 """
 
 import asyncio

@@ -24,7 +24,7 @@ class Rig:
         self.nodes = {}
         self.machines, self.trips_s = {}, {}
         self.states = {}
-        self.history_nodes = ()
+        self.history_nodes, self.choose_move = (), lambda offer: None
         self.paused = self.deposed = False
         self.level = 7
         self.number, self.observers, self.trouble = 0, [], Troubles("partition 0")
@@ -131,6 +131,9 @@ class Rig:
 
     async def homes(self, partition, days):
         return dict.fromkeys(days, tuple(name for name in self.history_nodes if name not in self.states)[:3])
+
+    async def moves(self, holders, offers, most):
+        return holders, [move for offer in offers if (move := self.choose_move(offer))][:most]
 
     async def spend(self, size, essential):
         while self.paused and not essential:

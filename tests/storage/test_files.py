@@ -668,3 +668,17 @@ async def test_a_repeated_census_joins_a_long_look_and_a_new_question_does_not(r
     assert len(looks) == 3
     listed.set()
     assert not any(each.missing for each in await asyncio.gather(*censuses))
+
+
+async def test_a_slow_third_node_is_not_waited_for_again_and_stays_healthy(rig, monkeypatch):
+    monkeypatch.setattr(files, "GRACE_S", 0)
+    monkeypatch.setattr(files, "STALLED_S", 3600)
+    monkeypatch.setattr(replicator, "ARRIVING_S", 3600)
+    released, refs = hold_downloads(rig, "c", monkeypatch), []
+    for _ in range(3):
+        refs.append(await rig.publish(rig.write(size=files.SENT_ALONG_BYTES + 1)))
+        monkeypatch.setattr(files, "GRACE_S", 3600)
+    await until(lambda: rig.missing_copies == 3)
+    assert {ref.holders for ref in refs} == {("a", "b")} and not rig.nodes["c"].files.holdings.missing
+    released.set()
+    await until(lambda: all(rig.holders(ref) == rig.copies(ref) == "abc" for ref in refs))

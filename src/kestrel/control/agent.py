@@ -10,6 +10,7 @@ import shutil
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from typing import Any, Protocol, TypeVar
 
 import psutil
@@ -20,7 +21,7 @@ from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import CoordinatorTerm, Member
 from kestrel.cluster.reports import NodeReport
 from kestrel.cluster.view import ClusterView
-from kestrel.control import election
+from kestrel.control import election, levelling
 from kestrel.control.coordinator import WITHOUT_STORE_S, Coordinator
 from kestrel.control.diagnosis import describe
 from kestrel.control.follower_links import FollowerLinks
@@ -31,6 +32,7 @@ from kestrel.control.messages import (
     AskHealth,
     AskHomes,
     AskMember,
+    AskMoves,
     AskStatus,
     AskTenure,
     CheckedIn,
@@ -39,6 +41,7 @@ from kestrel.control.messages import (
     Health,
     Healths,
     Homes,
+    Moves,
     Relayed,
     TryStore,
 )
@@ -47,6 +50,7 @@ from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
 from kestrel.control.speed import Speedometer
 from kestrel.control.status import Status
 from kestrel.errors import KestrelError, Unavailable
+from kestrel.files.placement import Move, Offer
 from kestrel.log.route import Route
 from kestrel.net.rpc import Network
 from kestrel.times import until_tick
@@ -127,6 +131,7 @@ class Control:
         network.handle(CheckIn, self._as_coordinator(Coordinator.check_in))
         network.handle(AskHealth, self._as_coordinator(Coordinator.health))
         network.handle(AskHomes, self._as_coordinator(Coordinator.homes))
+        network.handle(AskMoves, self._as_coordinator(partial(levelling.answer, levelling.Leveller())))
         network.handle(AskExecutors, self._as_coordinator(Coordinator.executors))
         network.handle(AskMember, self._as_coordinator(lambda coordinator, ask: coordinator.member(ask.name)))
         network.handle(
@@ -158,6 +163,12 @@ class Control:
         reply = await self._ask(AskHomes(partition, tuple(days)), Homes, 5 * _ASK_S)
         self._remember(reply.members)
         return reply.homes
+
+    async def moves(self, holders: list[str], offers: list[Offer], most: int) -> tuple[list[str], list[Move]]:
+        """The holders with crowded disks, and the offered files that should move. Raises `Unavailable`."""
+        reply = await self._ask(AskMoves(holders, offers, most), Moves, _ASK_S)
+        self._remember(reply.members)
+        return reply.crowded, reply.moves
 
     async def executors(self, partition: int) -> dict[str, bool]:
         """The nodes for replay tasks, and for each whether its machine is spare. Raises `Unavailable`."""

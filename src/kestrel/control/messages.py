@@ -4,8 +4,10 @@ from typing import Literal
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.cluster.records import Member, Rotations
 from kestrel.cluster.reports import NodeReport
+from kestrel.files.placement import Move, Offer
 from kestrel.topics import topic
 
 Health = Literal["up", "down", "gone", "draining"]
@@ -90,6 +92,21 @@ class AskHomes(Struct, frozen=True):
 
 class Homes(Struct, frozen=True):
     homes: dict[int, tuple[str, ...]]
+    members: list[Member]
+
+
+@levels.since(7)
+@topic(0x3C94E7B1)
+class AskMoves(Struct, frozen=True):
+    holders: list[str]
+    offers: list[Offer]
+    most: int
+
+
+class Moves(Struct, frozen=True):
+    crowded: list[str]
+    """Those holders whose files to offer next time."""
+    moves: list[Move]
     members: list[Member]
 
 

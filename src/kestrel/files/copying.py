@@ -96,6 +96,8 @@ class Copier:
         for ref, nodes in batch.items():
             for name in nodes:
                 shares[name].append(ref)
+        if any(move.is_pressing for ref in batch if (move := self._targets.moves.get(ref.name))):
+            urgency = Urgency.NOW
         stores = (self._transfers.store_on(name, share, urgency) for name, share in shares.items())
         verified = dict(zip(shares, await asyncio.gather(*stores), strict=True))
         self.not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}

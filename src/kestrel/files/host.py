@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.config import NodeConfig
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
+    from kestrel.files.placement import Move, Offer
     from kestrel.net.rpc import Network
     from kestrel.partition.shard import Shard
     from kestrel.storage.wal import Wal
@@ -18,6 +19,8 @@ if TYPE_CHECKING:
 
 class Coordinator(Protocol):
     async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]: ...
+
+    async def moves(self, holders: list[str], offers: list[Offer], most: int) -> tuple[list[str], list[Move]]: ...
 
     async def health(self, names: Iterable[str]) -> Mapping[str, str]: ...
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Collection, Iterable, Sequence
 
+from msgspec import Struct
+
 from kestrel.log.route import COPIES
 from kestrel.settings import DAY_MINUTES
 from kestrel.timeline.files import FileRef
@@ -9,6 +11,24 @@ from kestrel.timeline.files import FileRef
 BUSY_SETS = 256
 """A busy partition's archives lie on this many sets of history nodes."""
 _SHARE_STRIDE = 17
+
+
+class Offer(Struct, frozen=True):
+    """An archive whose copies may lie on any nodes."""
+
+    name: str
+    size: int
+    holders: tuple[str, ...]
+    is_recent: bool
+    """Some of its windows are open, so a closing would have to read it from another node."""
+
+
+class Move(Struct, frozen=True):
+    name: str
+    giver: str
+    taker: str
+    is_pressing: bool
+    """The giver's disk may fill up, so the move does not yield to live work."""
 
 
 def cold_until(exact_until: int) -> int:

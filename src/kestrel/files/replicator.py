@@ -25,6 +25,7 @@ from kestrel.files.former import expire_former
 from kestrel.files.garbage import Verdicts
 from kestrel.files.holdings import Assigned
 from kestrel.files.host import Host
+from kestrel.files.moves import Mover
 from kestrel.files.objects import Objects
 from kestrel.files.ownership import Ownership
 from kestrel.files.rereading import ANSWER_S, Reread
@@ -96,6 +97,7 @@ class FileReplicator:
         self.loaded = False
         self._targets = Targets(node, partition, self._catalog)
         self._copier = Copier(self._catalog, self._targets, node.files.transfers, partition.propose)
+        self._mover = Mover(node, partition, self._catalog, self._targets)
         self._voters: set[Voter] = set()
         self._review_at = self._health_at = self._assess_at = 0.0
         self._unexamined: list[Day] = []
@@ -252,6 +254,8 @@ class FileReplicator:
         if time.monotonic() >= self._health_at:
             self._health_at = time.monotonic() + HEALTH_S
             await self._ask_health()
+            with contextlib.suppress(KestrelError):
+                await self._mover.review()
         if time.monotonic() >= self._review_at:
             self._review_at = time.monotonic() + RETRY_S
             if await self._targets.ask_homes(staying=self.objects.uploads_fail or not self.objects.url):
@@ -324,7 +328,8 @@ class FileReplicator:
 
     def _count_owed(self) -> None:
         published, due = self._catalog.published, time.monotonic() - ARRIVING_S
-        owed = Counter(node for name, nodes in self._owed.items() if published.get(name, due) <= due for node in nodes)
+        overdue = (name for name in self._owed if name not in self._wanted or published.get(name, due) <= due)
+        owed = Counter(node for name in overdue for node in self._owed[name])
         for name in owed.keys() | self._catalog.holders.keys():
             if (holder := self._catalog.holder(name)).owed != owed[name]:
                 holder.owed, holder.due = owed[name], 0.0
@@ -339,7 +344,8 @@ class FileReplicator:
             takers = tuple(node for node in targets if node not in ref.holders)
             if lacking := placement.lacking(ref, self._targets.gone, self._node.view.machine_of):
                 self._wanted[name] = Wanted(lacking, takers)
-            if takers and (lacking or placement.cold_period(ref, self._partition.timeline.exact_until) is None):
+            is_hot = placement.cold_period(ref, self._partition.timeline.exact_until) is None
+            if takers and (lacking or (is_hot and not self._targets.is_under_way(ref))):
                 self._owed[name] = takers
             if placement.next_step(ref, targets, ()):
                 self._copier.misplaced[Urgency.REPAIR if lacking else Urgency.MOVE][name] = None

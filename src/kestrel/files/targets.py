@@ -10,6 +10,8 @@ from kestrel.files import placement
 from kestrel.files.catalog import Catalog
 from kestrel.files.drafts import is_draft, needs_copies
 from kestrel.files.host import Host
+from kestrel.files.offloading import is_final
+from kestrel.files.placement import Move
 from kestrel.files.slices import summaries
 from kestrel.log.route import COPIES, Route
 from kestrel.settings import END_OF_TIME
@@ -32,6 +34,8 @@ class Targets:
         self.down: set[str] = set()
         self.refusing: set[str] = set()
         """Those whose last attempt to take files failed."""
+        self.moves: dict[str, Move] = {}
+        """By file, for the sake of free space."""
         self._draining: set[str] = set()
         self._stripes: dict[int | None, tuple[str, ...]] = {}
         """The replicas of each open stripe."""
@@ -47,7 +51,10 @@ class Targets:
             return ref.holders
         period = placement.cold_period(ref, self._partition.timeline.exact_until)
         published = self._catalog.published.get(ref.name)
-        if period is not None and (published is None or time.monotonic() >= published + SETTLE_S):
+        if self.is_under_way(ref):
+            move = self.moves[ref.name]
+            preferred = (*(name for name in ref.holders if name != move.giver), move.taker)
+        elif period is not None and (published is None or time.monotonic() >= published + SETTLE_S):
             # Without homes, as while the coordinator is down, a cold file stays where it is.
             unfit = self._draining
             if len(ref.holders) < COPIES or not self.gone.isdisjoint(ref.holders):
@@ -56,11 +63,24 @@ class Targets:
                 unfit = set(self._homes[period])
             homes = (name for name in self._homes.get(period, ()) if name not in unfit)
             preferred = (*homes, *self._in_place(ref))
-        elif ref.share is None or self._is_of_open_stripe(ref):
+        elif self._follows_log(ref):
             preferred = self.keepers(ref)
         else:
-            preferred = self._in_place(ref)  # A resize moves no history.
+            preferred = self._in_place(ref)  # Neither a resize nor a new replica moves history.
         return placement.targets(preferred, self.gone, self._node.view.machine_of)
+
+    def is_free(self, ref: FileRef) -> bool:
+        """Whether the archive stays with its holders, wherever those are, since no log or history node claims it."""
+        period = placement.cold_period(ref, self._partition.timeline.exact_until)
+        is_claimed = self._follows_log(ref) if period is None else bool(self._homes.get(period))
+        return not is_claimed and set(self.of(ref)) == set(ref.holders)
+
+    def is_under_way(self, ref: FileRef) -> bool:
+        """Whether its move goes on. Trouble with any node that it concerns ends it, so that repairs come first."""
+        if (move := self.moves.get(ref.name)) is None or move.giver not in ref.holders:
+            return False
+        nodes = {*ref.holders, move.taker}
+        return len(nodes) == COPIES + 1 and all(map(nodes.isdisjoint, (self.gone, self.down, self._draining)))
 
     def stays_draft(self, ref: FileRef) -> bool:
         timeline = self._partition.timeline
@@ -75,6 +95,7 @@ class Targets:
 
     def may_include(self, name: str) -> bool:
         is_home = any(name in homes for homes in self._homes.values())
+        is_home |= any(name == move.taker for move in self.moves.values())
         leaving = name in self._draining or name in self.gone or name in self.down
         return name in self.all_replicas() or (is_home and not leaving)
 
@@ -91,7 +112,8 @@ class Targets:
 
     async def ask_health(self) -> bool:
         homes = (name for names in self._homes.values() for name in names)
-        health = await self._node.control.health(sorted({*self._catalog.holders, *self.all_replicas(), *homes}))
+        names = {*self._catalog.holders, *self.all_replicas(), *homes, *(move.taker for move in self.moves.values())}
+        health = await self._node.control.health(sorted(names))
         before = self.gone, self._draining
         self.gone, self._draining, self.down = (
             {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
@@ -113,9 +135,13 @@ class Targets:
         self._offered, self._tentative = offered, offered.keys() - firm.keys() if self.down else set()
         return before != (self._homes, self._tentative)
 
-    def _is_of_open_stripe(self, ref: FileRef) -> bool:
-        spread = self._partition.timeline.spread
-        return ref.first > spread.opened and spread.keeper_of(ref.share) in self._stripes
+    def _follows_log(self, ref: FileRef) -> bool:
+        """Full archives don't, except those from which a home's new replica would build its fold."""
+        timeline, spread = self._partition.timeline, self._partition.timeline.spread
+        is_full = ref.kind == "archive" and is_final(ref)
+        if ref.share is None:
+            return not is_full or ref.end > timeline.settings.dedup_start(timeline.exact_until)
+        return not is_full and ref.first > spread.opened and spread.keeper_of(ref.share) in self._stripes
 
     def _in_place(self, ref: FileRef) -> tuple[str, ...]:
         """The holders that stay, and then nodes to fill their gaps."""

@@ -157,7 +157,8 @@ class Step(Struct, frozen=True):
 def _unpublished_files(timeline: Timeline, step: Step, earlier: Sequence[Cutover]) -> list[FileRef]:
     """With the timeline's files, they must hold each of the log's records before the step exactly once."""
     waiting = [part for part in earlier if part.through > timeline.archived]
-    has_gap = [timeline.archived, *(part.through for part in waiting)] != [*(part.after for part in waiting), step.after]
+    ends = [timeline.archived, *(part.through for part in waiting)]
+    has_gap = ends != [*(part.after for part in waiting), step.after]
     if has_gap or timeline.absent or timeline.deferred or any(part.deferred for part in waiting):
         raise Outrun("the step before did not end as planned")
     return [file for part in waiting for file in part.files if file.kind in ("archive", "index")]

@@ -25,6 +25,8 @@ GAP_BYTES = 64 * 1024
 REQUEST_BYTES = 8 * MIB
 STRIPED_BYTES = 8 * MIB
 """A larger archive of a stripe is read in parts, or a home's audits would fetch all that its stripes write."""
+MERGED_BYTES = 128 * MIB
+"""So is any archive over this. It may have moved to emptier disks, and one late click would fetch it back."""
 _TAIL_BYTES = 64 * 1024
 _TAIL_SHARE = 1024
 """A file's footer nearly always lies within this fraction of it, or within `_TAIL_BYTES`."""
@@ -99,7 +101,8 @@ class RangeCache:
 
     def reads(self, ref: FileRef) -> bool:
         """Whether a file that is not on this node is read in parts, or else fetched whole."""
-        is_large = ref.is_joined or (self.waits and ref.share is not None and ref.size > STRIPED_BYTES)
+        is_large = ref.is_joined or (ref.kind == "archive" and ref.size > MERGED_BYTES)
+        is_large |= self.waits and ref.share is not None and ref.size > STRIPED_BYTES
         return bool(ref.bucket or (self.from_holders and is_large))
 
     def prefetch(self, ranges: Iterable[Range]) -> None:
