@@ -11,7 +11,7 @@ from unittest.mock import patch
 
 from kestrel.slowpath import duties
 from tests.simulator.process import Background
-from tests.simulator.run import simulate
+from tests.simulator.run import FAULTS_S, simulate
 
 
 @contextlib.contextmanager
@@ -32,7 +32,8 @@ def overlapping(seed):
     spread = Background.spread_or_delete
 
     async def slowly(background, files, *rest):
-        await asyncio.sleep(background.world.random.expovariate(0.7) * any(file.kind == "archive" for file in files))
+        if background.world.loop.time() < FAULTS_S and any(file.kind == "archive" for file in files):
+            await asyncio.sleep(background.world.random.expovariate(0.7))
         return await spread(background, files, *rest)
 
     with (
