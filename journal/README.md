@@ -63,6 +63,8 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 ## Archives, files and buckets
 
 - [The slow path is the archiver](slow-path-is-the-archiver.md)
+- [Steps that overlap](steps-that-overlap.md)
+- [Even disks](even-disks.md)
 - [The archive's layout](archive-layout.md)
 - [A second pass over a step's cost, and who writes Parquet](writing-parquet.md)
 - [Result blocks](blocks.md)
