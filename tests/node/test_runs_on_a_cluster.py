@@ -30,7 +30,7 @@ def test_ids_on_disk_outlast_damage_loss_and_restarts(start_cluster):
         return [path for node in range(3) for path in cluster.node_dir(node).glob("files/0/*.run")]
 
     send(*range(batches))
-    wait_until(lambda: len(copies()) == 2, "the leader and the standby to have a run", 90)
+    wait_until(lambda: len(copies()) == 3, "all three replicas to have a run", 90)
     time.sleep(1.5)
     send(0, batches)
     assert counted() == (batches + 1) * BATCH
@@ -41,7 +41,7 @@ def test_ids_on_disk_outlast_damage_loss_and_restarts(start_cluster):
     send(1, batches + 1)
     assert counted() == (batches + 2) * BATCH
 
-    wait_until(lambda: len(copies()) >= 2, "the lost copy to be fetched")
+    wait_until(lambda: len(copies()) == 3, "the lost copy to be fetched")
     time.sleep(1.5)
     for path in (damaged := copies()):
         with path.open("r+b") as file:
