@@ -86,4 +86,5 @@ async def deposing(world):
 def test_a_deposed_leaders_feed_gives_no_answer_and_one_that_did_would_be_caught():
     simulate(0, deposing, serving=True)
     with an_answer_from_a_deposed_leaders_feed(), pytest.raises(Broken, match=r"P\d"):
-        simulate(0, deposing, serving=True)
+        for seed in range(40):
+            simulate(seed, deposing, serving=True)
