@@ -131,6 +131,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Breakdowns by any field, over time, and with users](breakdowns-by-any-field.md)
 - [The whole network's counts](the-whole-networks-counts.md)
 - [The feed of changes](feed-of-changes.md)
+- [Exporting few rows of many advertisers](exporting-few-rows.md)
 - [Dashboard](dashboard.md)
 - [The advertisers' page: dates, paper and phones](advertisers-page.md)
 - [The operators' page](operators-page.md)

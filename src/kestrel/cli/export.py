@@ -22,6 +22,7 @@ from typing import TypeVar
 
 import msgspec
 
+from kestrel import limits
 from kestrel.cli import options
 from kestrel.cli.batches import list_advertisers
 from kestrel.cli.output import note, plural, whole_file
@@ -170,11 +171,26 @@ async def _export_range(args: argparse.Namespace) -> None:
 
     async with AsyncClient(options.access(args)) as client:
         advertisers = args.advertisers or [*await list_advertisers(client)]
+        if args.all and args.skip_empty:
+            advertisers = await _with_events(client, advertisers, start, end)
         table, stale = await _write(args, {"as_of": datetime, "stale": bool}, fill)
     if args.output:
         note(f"Wrote {plural(table.rows, 'row')} to {args.output}; {table.provisional:,} of them provisional.")
     if stale:
         note("Some counts were STALE; see the as_of and stale columns.")
+
+
+async def _with_events(client: AsyncClient, advertisers: list[str], start: int, end: int) -> list[str]:
+    """Leaves out those that one answer for the whole network shows to have none, which saves a request for each."""
+    span = start * MINUTE_MS, end * MINUTE_MS
+    try:
+        answer = await client.network_counts(*span, step="total", top=limits.BREAKDOWN_ROWS)
+    except (Conflict, Invalid):  # An upgrade is unfinished, or the answer would be too large.
+        return advertisers
+    [window] = answer["windows"]
+    if answer["stale"] or window.get("incomplete") or has_events({"other": window["other"]}):
+        return advertisers
+    return [name for name in advertisers if name in window["advertisers"]]
 
 
 async def _export_changes(args: argparse.Namespace) -> None:
