@@ -10,6 +10,7 @@ import yaml
 from kestrel import limits
 from kestrel.cluster.layouts import Layout
 from kestrel.cluster.reports import NodeReport, PartitionReport
+from kestrel.collect.figures import Figures
 from kestrel.gateway.gauges import from_report
 from tests.cluster import event
 from tests.docs.pages import MANUAL, prose
@@ -126,7 +127,8 @@ def test_a_node_serves_every_metric_in_use_and_names_no_advertiser(shared_cluste
     used = re.findall(r"\b(?:kestrel|process)_\w+", " ".join(QUERIES + [rule["expr"] for rule in RULES.values()]))
     assert {name.removesuffix("_bucket") for name in used} <= served
     manual = "".join(map(prose, MANUAL))
-    assert set(re.findall(r"`(kestrel_\w+[a-z])`", manual)) <= served
+    of_collectors = set(re.findall(r"# TYPE (\w+)", Figures(1).text().decode()))
+    assert set(re.findall(r"`(kestrel_\w+[a-z])`", manual)) <= served | of_collectors
 
 
 def test_the_runbook_has_an_entry_for_each_alert():
