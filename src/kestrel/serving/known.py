@@ -110,8 +110,8 @@ class KnownPolls:
 
 
 def reader_of(data: bytes) -> Hashable:
-    """Its token and advertiser, unchecked. None for a stream, which would come back on a new connection."""
-    return None if data.startswith(STREAMS) else (client_of(data), (found := _find_advertiser(data)) and found[1])
+    """Its token and advertiser, unchecked. None for a receipt, and for a stream, which would come back on a new connection."""
+    return (client_of(data), (found := _find_advertiser(data)) and found[1]) if data.startswith(POLLS) else None
 
 
 def _key_of(data: bytes) -> tuple[_Key, int | None]:

@@ -110,27 +110,30 @@ class _Publisher:
                 await self._node.leading(partition).rounds.await_running()
         waiting = self._waiting.pop((partition, confirm))
         may_answer = not confirm or await _still_leads(self._node, partition)
-        until = time.monotonic() + _SLICE_S
+        until, marks = time.monotonic() + _SLICE_S, list[Watermark]()
         for session, number, fetch in waiting:
-            outcome = self._node.closed or (self._answer(fetch) if may_answer else None)
+            outcome = self._node.closed or (self._answer(fetch, marks) if may_answer else None)
             if isinstance(outcome, Draft) and outcome.views:
                 self._node.spawn(self._send_rendered(session, number, outcome))
             else:
                 session.send(Fetched(number, outcome.update if isinstance(outcome, Draft) else outcome))
             if time.monotonic() > until:
                 await asyncio.sleep(0)
-                until = time.monotonic() + _SLICE_S
+                until, marks = time.monotonic() + _SLICE_S, []
 
-    def _answer(self, fetch: Fetch) -> Draft | None:
+    def _answer(self, fetch: Fetch, marks: list[Watermark]) -> Draft | None:
+        """Fetches that are answered without a break share the one in `marks`. It was taken after they were sent."""
         with _surviving():
             partition = self._node.leading(fetch.partition)
             if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
                 self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
-            return _read(partition, fetch, fetch.confirm)
+            marks[:] = marks or [source.watermark(partition)]
+            return _read(partition, fetch, fetch.confirm, marks[0])
         return None
 
     async def stand_in(self, fetch: Fetch) -> Update:
-        draft = _read(await source.partition_for(self._node, fetch, END_OF_TIME), fetch, False)
+        partition = await source.partition_for(self._node, fetch, END_OF_TIME)
+        draft = _read(partition, fetch, False, source.watermark(partition, fetch))
         return await self._render(draft) if draft.views else draft.update
 
     async def _send_rendered(self, session: Session, number: int, draft: Draft) -> None:
@@ -174,11 +177,11 @@ async def _still_leads(node: Host, partition: int) -> bool:
     return True
 
 
-def _read(partition: Home, fetch: Fetch, is_current: bool) -> Draft:
+def _read(partition: Home, fetch: Fetch, is_current: bool, mark: Watermark) -> Draft:
     """Only a confirmed leader can say that the log has lost the sender's position."""
     if partition.timeline.position < fetch.since and not is_current:
         raise NotLeader(f"this replica has not reached position {fetch.since}")
-    return draft_update(partition.state, source.fold_of(partition), fetch, source.watermark(partition, fetch))
+    return draft_update(partition.state, source.fold_of(partition), fetch, mark)
 
 
 def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Draft:

@@ -44,7 +44,7 @@ class Exact(Struct, frozen=True, array_like=True, gc=False):
 NOTHING = Exact(EMPTY)
 
 
-class Label(Struct, frozen=True, gc=False):
+class Label(Struct, frozen=True, gc=False, cache_hash=True):
     """Everything about a window except its counts."""
 
     start: int

@@ -7,6 +7,7 @@ import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Struct
@@ -39,6 +40,7 @@ DOUBT_S = 0.25
 _CONFIRM_TIMEOUT_S = 0.4
 _HUNG_S = 2.0
 """A worker that has been silent for less may be waiting for the bucket, as any other replica's would."""
+_LOOK_EVERY_S = 0.1
 _TRIPS_IN_ROUND = 5
 """A round of a spread partition takes three round trips, and some work."""
 _NO_QUORUM = "has no leader with a quorum"
@@ -110,13 +112,18 @@ def check_open(node: Host) -> None:
 
 
 def install(node: Host) -> None:
+    @lru_cache(maxsize=1)
+    def have_stalled(_: float) -> bool:
+        """A look reads several files in /proc. Every gateway asks a slow leader, which would make that slower still."""
+        return node.workers.reads_have_stalled()
+
     async def confirm(request: Confirm) -> bool:
         """Across regions, two rounds take longer than a gateway waits. So it is enough that they keep ending."""
         partition = node.leading(request.partition)
         is_spread = bool(partition.timeline.spread.stripes)
         is_on_time = is_spread and partition.rounds.waited_s() < _TRIPS_IN_ROUND * node.view.distances.farthest_s
         await confirmed(node, request.partition, only_leadership=is_on_time)
-        return not node.workers.reads_have_stalled()
+        return not have_stalled(asyncio.get_running_loop().time() // _LOOK_EVERY_S)
 
     async def vouch(request: Vouch) -> Watermark:
         if not node.workers.reads_have_stalled(_HUNG_S):
