@@ -20,13 +20,14 @@ from kestrel.serving.windows import Query
 from kestrel.slowpath.compaction import plan_compaction
 from tests.cluster import Cluster, event
 from tests.serving.reading import MINUTE, save, this_minute
+from tests.serving.site import Site
 from tests.serving.world import HISTORY, START, World
 
 
 class Leader:
     """Stands for a node and its one partition. `before_job` runs between a read's snapshot and its job."""
 
-    closed, lost_until = "", 0
+    closed, lost_until, node, replica = "", 0, Site.node, Site.replica
 
     def __init__(self, world: World, before_job: Callable[[], None]) -> None:
         self.state, self.timeline, self.fold = world.state, world.timeline, world.fold

@@ -134,7 +134,7 @@ class DirectReads:
         """A flood is refused before a slow round. After it, all its reads would be too old, and have to be served."""
         local, name, end = self._node.homes.get(read.partition), read.query.advertiser, read.query.edges[-1]
         if read.at_least is not None or local is None or not local.timeline.spread.stripes:
-            return await source.partition_for(self._node, read, end)
+            return await source.partition_for(self._node, read, end, True)
         waiting = self._awaiting_round.setdefault(name, [])
         if len(waiting) >= limits.WAITING_READS_EACH and now > waiting[0] + SLOW_ROUND_S and not read.haste.overdue_s:
             raise Overloaded(f"this advertiser has {len(waiting)} long reads waiting; try again shortly")

@@ -171,7 +171,7 @@ def _surviving() -> Iterator[None]:
 
 async def _still_leads(node: Host, partition: int) -> bool:
     try:
-        await source.confirmed(node, partition)
+        await source.confirmed(node, partition, may_ride=True)
     except NotLeader:
         return False
     return True

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from kestrel.cluster.leaders import RETRY_S
 from kestrel.errors import Invalid, KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.serving import riding
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
@@ -134,22 +135,23 @@ def install(node: Host) -> None:
     node.network.handle(Vouch, vouch)
 
 
-async def confirmed(node: Host, number: int, only_leadership: bool = False) -> Home:
-    """The partition, once it is known to hold everything that was committed before this call."""
+async def confirmed(node: Host, number: int, only_leadership: bool = False, may_ride: bool = False) -> Home:
+    """The partition, once it is known to hold everything that was committed before this call. See `riding.py`."""
     partition = node.leading(number)
     try:
-        await (partition.confirm_leadership() if only_leadership else partition.confirm())
+        if not (may_ride and await riding.is_confirmed_by_next_entry(partition)):
+            await (partition.confirm_leadership() if only_leadership else partition.confirm())
         check_recalled(partition)
     except Unavailable as error:
         raise NotLeader(str(error)) from error
     return partition
 
 
-async def partition_for(node: Host, read: Read, end: int) -> Home:
+async def partition_for(node: Host, read: Read, end: int, may_ride: bool = False) -> Home:
     """The local replica, if it may answer `read` for the minutes before `end`."""
     check_open(node)
     if read.at_least is None:
-        return await confirmed(node, read.partition)
+        return await confirmed(node, read.partition, may_ride=may_ride)
     partition = node.homes.get(read.partition)
     if partition is None or partition.timeline.position < max(1, read.at_least):
         raise Unavailable(f"node {node.name} has not reached cursor {read.at_least}")
