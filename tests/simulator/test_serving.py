@@ -1,13 +1,14 @@
 """The change feed, the caches, polls and streams under the usual faults, and bugs that these checks must catch."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from kestrel.fastpath.feed import ChangeFeed
-from kestrel.serving import publish
+from kestrel.serving import publish, riding
 from kestrel.serving.cache import Cache
 from tests.simulator.oracle import Broken
 from tests.simulator.run import simulate
@@ -86,5 +87,36 @@ async def deposing(world):
 def test_a_deposed_leaders_feed_gives_no_answer_and_one_that_did_would_be_caught():
     simulate(0, deposing, serving=True)
     with an_answer_from_a_deposed_leaders_feed(), pytest.raises(Broken, match=r"P\d"):
+        for seed in range(40):
+            simulate(seed, deposing, serving=True)
+
+
+@pytest.fixture
+def ridden(monkeypatch):
+    """Every read waits for the next entry, as on a busy node. Counts how those waits end."""
+
+    async def counted(partition, real=riding.is_confirmed_by_next_entry):
+        outcomes[outcome := await real(partition)] += 1
+        return outcome
+
+    outcomes = Counter()
+    monkeypatch.setattr(riding, "is_worth_waiting", lambda _: True)
+    monkeypatch.setattr(riding, "is_confirmed_by_next_entry", counted)
+    return outcomes
+
+
+def test_reads_that_the_next_entry_confirms_keep_the_promises(ridden):
+    simulate(1, serving=True)
+    simulate(0, deposing, serving=True)
+    assert ridden[True] > 10 and ridden[False] > 10
+
+
+def test_an_entry_from_before_a_read_would_not_confirm_it(monkeypatch):
+    async def by_last_entry(partition):
+        await partition.apply_written()
+        return True
+
+    monkeypatch.setattr(riding, "is_confirmed_by_next_entry", by_last_entry)
+    with pytest.raises(Broken, match=r"P\d"):
         for seed in range(40):
             simulate(seed, deposing, serving=True)

@@ -23,7 +23,7 @@ from kestrel.http.server import Server
 from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
-from kestrel.ingest.receipts import RECEIPTS, Receipts
+from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.keyring import Keyring
 from kestrel.log.route import Route
@@ -31,7 +31,7 @@ from kestrel.net.admission import Origin
 from kestrel.net.certificates import Certificates
 from kestrel.net.connection import HANDSHAKE_S
 from kestrel.net.rpc import Network
-from kestrel.serving.known import POLLS, STREAMS, KnownPolls, reader_of
+from kestrel.serving.known import POLLS, RECEIPTS, STREAMS, KnownPolls, reader_of
 from kestrel.serving.reads import Reads
 from kestrel.timeline.stripes import is_stripe
 

@@ -15,8 +15,6 @@ from kestrel.keyring import Keyring
 from kestrel.partition.submit import Archived, Positions
 from kestrel.timeline.stripes import home_of
 
-RECEIPTS = b"GET /v1/receipts/"
-"""Such a request is answered wherever its connection is, since a move costs more than the answer."""
 _PREFIX = "r2."
 _UNNAMED_PREFIX = "r1."
 """Format 1 does not name its cluster."""

@@ -26,6 +26,8 @@ from kestrel.serving.source import parse_cursor
 
 POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
 """How the requests begin that a serving process answers."""
+RECEIPTS = b"GET /v1/receipts/"
+"""Such a request is answered wherever its connection is, since a move costs more than the answer."""
 _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
 _split_at_range = re.compile(rb"(?:(?<=&)|(?<=^GET /v1/counts\?))from=([\w:%-]+)&to=([\w:%-]+)(?=[& ]|\Z)").split
 _find_advertiser = re.compile(rb"[?&]advertiser=([^& ]*)").search
@@ -111,7 +113,9 @@ class KnownPolls:
 
 def reader_of(data: bytes) -> Hashable:
     """Its token and advertiser, unchecked. None for a receipt, and for a stream, which would come back on a new connection."""
-    return (client_of(data), (found := _find_advertiser(data)) and found[1]) if data.startswith(POLLS) else None
+    if data.startswith((STREAMS, RECEIPTS)):
+        return None
+    return client_of(data), (found := _find_advertiser(data)) and found[1]
 
 
 def _key_of(data: bytes) -> tuple[_Key, int | None]:
