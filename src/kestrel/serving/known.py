@@ -112,7 +112,7 @@ class KnownPolls:
 
 
 def reader_of(data: bytes) -> Hashable:
-    """Its token and advertiser, unchecked. None for a receipt, and for a stream, which would come back on a new connection."""
+    """Its token and advertiser, unchecked. None for a receipt, and for a stream, which would only reconnect."""
     if data.startswith((STREAMS, RECEIPTS)):
         return None
     return client_of(data), (found := _find_advertiser(data)) and found[1]
