@@ -29,7 +29,7 @@ class Cluster:
     def __init__(self, **switch_after):
         self._switch_after, self._answers = switch_after, 0
 
-    async def counts(self, advertiser, start, end, campaign, step, tz, view, top):
+    async def counts(self, advertiser, start, end, campaign, step, tz, view, where, top):
         await asyncio.sleep(0)
         has_switched, self._answers = self._answers >= self._switch_after[advertiser], self._answers + 1
         edge = REPLAYED.start if has_switched else REPLAYED.stop
