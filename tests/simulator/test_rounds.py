@@ -1,18 +1,24 @@
 """When a spread partition's rounds run, and what they hold."""
 
 import asyncio
+import contextlib
+import random
+from types import SimpleNamespace
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
+from kestrel.errors import JobKilled
 from kestrel.partition.intake import Submission
 from kestrel.partition.submit import Part
-from kestrel.stripes import gathering, reporting
+from kestrel.stripes import adding, gathering, reporting
 from tests.simulator.process import Session
 from tests.simulator.run import simulate
 from tests.simulator.serving import Poller
+from tests.simulator.test_hard_times import jobs_go_through
 from tests.simulator.test_named_failures import SEED
-from tests.simulator.test_stripes import SpreadScene
+from tests.simulator.test_stripes import SpreadScene, changing_rules
 
 
 def test_events_that_a_stripe_holds_when_it_is_asked_are_in_that_round(monkeypatch):
@@ -94,3 +100,86 @@ def failed_polls(monkeypatch, round_s):
 @pytest.mark.parametrize("round_s", [0.6, 1.2])
 def test_polls_with_and_without_a_cursor_get_no_503_from_a_slow_leader(monkeypatch, round_s):
     assert not failed_polls(monkeypatch, round_s)
+
+
+@contextlib.contextmanager
+def delaying(delays_s):
+    """By stripe. A report is made at once, and is then slow to arrive."""
+    work = reporting.Reporter._work
+
+    async def slowly(self, partition, request):
+        report = await work(self, partition, request)
+        await asyncio.sleep(delays_s.get(partition.number, 0))
+        return report
+
+    with patch.object(reporting.Reporter, "_work", slowly):
+        yield
+
+
+def test_a_slow_stripe_holds_up_as_of_and_confirmed_reads_but_not_the_other_stripes_events():
+    async def story(world):
+        await (scene := SpreadScene(world)).spread(3)
+        await scene.send("first")
+        await scene.window()
+        slow, *others = stripes = scene.timeline.spread.stripes
+        with delaying({slow.number: 2.5}):
+            await asyncio.sleep(0.3)
+            before, since = {each.number: each.gathered for each in stripes}, world.true_ms()
+            await scene.send(*"abcdefghijklmnop")
+            confirmed = asyncio.create_task(scene.leader.partitions[0].confirm())
+            await asyncio.sleep(0.7)
+            assert [each.gathered > before[each.number] for each in (slow, *others)] == [False, True, True]
+            assert scene.timeline.as_of <= since and not confirmed.done()
+        await confirmed
+        assert scene.timeline.as_of > since and (await scene.window())[2] == 17
+        await scene.end_with(17)
+
+    simulate(SEED, story)
+
+
+def test_windows_close_and_as_of_moves_although_some_stripe_is_always_late():
+    async def story(world):
+        await (scene := SpreadScene(world)).spread(3)
+        first, second, _ = (each.number for each in scene.timeline.spread.stripes)
+        with delaying({first: 0.7, second: 0.45}):
+            await scene.send(*"abcdefghijklmnop")
+            await scene.end_with(16)
+            assert world.true_ms() - scene.timeline.as_of < 3000
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("seed", [3, 4])
+def test_the_promises_hold_while_reports_are_late_at_random_and_rules_change(seed):
+    chance = random.Random(seed)
+    with delaying(SimpleNamespace(get=lambda *_: chance.choice([0, 0, 0, 0.2, 0.6]))):
+        seen = simulate(seed, changing_rules if seed % 2 else None, serving=True, spread=True).oracle.seen
+    assert seen["gathered events"] and seen["Passed"]
+
+
+@pytest.mark.parametrize("worker", ["quick", "hung", "killed"])
+def test_a_worker_adds_up_large_counts_and_no_round_depends_on_it(monkeypatch, worker):
+    monkeypatch.setattr(adding, "LARGE_BYTES", 0)
+    monkeypatch.setattr(adding, "PATIENCE_S", 5 if worker == "quick" else adding.PATIENCE_S)
+    monkeypatch.setattr(adding.packing, "add_up", add_up := Mock(wraps=adding.packing.add_up))
+    monkeypatch.setattr(adding, "time", SimpleNamespace(thread_time=float))
+    jobs = []
+
+    async def hindrance(process, lane, function):
+        if lane == "rounds":
+            jobs.append(function)
+            await asyncio.sleep(1000 * (worker == "hung"))
+            if worker == "killed":
+                raise JobKilled("its process ended")
+
+    async def story(world):
+        await (scene := SpreadScene(world)).spread(3)
+        with jobs_go_through(hindrance):
+            for turn in range(5):
+                await scene.send(*(f"{turn}-{number}" for number in range(20)))
+                assert (await scene.window())[2] == 20 * (turn + 1)
+            await scene.end_with(100)
+
+    simulate(SEED, story)
+    sums = sum(len(call.args[0]) > 1 for call in add_up.call_args_list)
+    assert sums > 1 and len(jobs) == (1 if worker == "hung" else sums)

@@ -122,10 +122,10 @@ def test_windows_turn_exact_although_one_node_cannot_do_its_part_and_sound_strip
         for log, nodes in (scene.number, "n0 n2 n1"), (sick, "n1 n0 n2"), (sound, "n2 n1 n0"):
             await move(world, log, nodes.split())
         await send(scene, *"abcdefgh")
-        other, minute = leading(world, sound), world.true_ms() // 60_000
+        others, minute = [leading(world, sound), leading(world, scene.number)], world.true_ms() // 60_000
         with jobs_go_through(no_folder):
             await soon(lambda: scene.timeline.exact_until > minute, 90 + (STUCK_S if hangs else STUCK_S / 3))
-        assert other.leading and other.replica.fitness is Fitness.FIT
+        assert all(each.leading and each.replica.fitness is Fitness.FIT for each in others)
 
     simulate(SEED, story)
 

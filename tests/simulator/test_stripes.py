@@ -17,7 +17,7 @@ from kestrel.partition.shard import Shard
 from kestrel.partition.stripe import EARLY_S, StripeShard
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
-from kestrel.stripes import gathering, recounting, reporting
+from kestrel.stripes import ending, gathering, recounting, reporting
 from kestrel.timeline import records
 from kestrel.timeline.stripes import Spread
 from kestrel.timeline.timeline import EFFECTS, Timeline
@@ -485,9 +485,18 @@ def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():
 
 
 @pytest.mark.parametrize(("resized", "deleted"), [(False, False), (True, False), (True, True)])
-def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized, deleted):
+def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(monkeypatch, resized, deleted):
+    may_go, keepers = ending._Ending._may_go, []
+
+    async def unless_kept(self):
+        """Otherwise an ended log may be deleted just before the nodes are killed."""
+        return self._node not in keepers and await may_go(self)
+
+    monkeypatch.setattr(ending._Ending, "_may_go", unless_kept)
+
     async def story(world):
         scene = SpreadScene(world)
+        keepers.extend(() if deleted else world.processes.values())
         await scene.spread(2)
         await scene.send("a", "b")
         await scene.window()

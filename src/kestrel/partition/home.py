@@ -31,6 +31,8 @@ RECOUNTING = "recounting open windows"
 WARM_ON_DEMAND_S = 60.0
 LEADERLESS_S = 2.0
 """Readers hurry a large fold only after this long without a leader, whose own fold would be ready as soon."""
+STRIPES_FIRST_S = 20.0
+"""A stripe whose part is stuck gives way this long before its home would. The home's heir might be that same node."""
 FROZEN_S = 10.0
 """After so long without a poll, the process has been suspended. That time says nothing about its closings."""
 
@@ -179,9 +181,10 @@ class Home(Shard):
         self._stepped = min(self._stepped + frozen_s, now.monotonic)
         timeline = self.timeline
         barrier_due = timeline.spread.stripes and timeline.settings.closed_until(timeline.time) > timeline.exact_until
+        awaits_parts = bool(timeline.spread.stripes and timeline.closings)
         if not (self.leading and (timeline.closings or barrier_due)):
             self._stepped = now.monotonic
-        elif now.monotonic - self._stepped > STUCK_S:
+        elif now.monotonic - self._stepped > STUCK_S + STRIPES_FIRST_S * awaits_parts:
             self.shun()
         return super()._fitness(now)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 from kestrel.errors import NotLeader, Unavailable
 
@@ -19,17 +20,20 @@ class Rounds:
         """A reader is waiting for a round that has not begun."""
         self.switching = 0
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
-        self._begun = self._completed = 0
+        self._begun = self._ended = self._completed = 0
+        """A round may end without a slow stripe. It is complete once each has answered it, or a later one, in full."""
         self._completed_at = float("-inf")
         self._owed_since: float | None = None
-        self._waiters: dict[asyncio.Future[None], int] = {}
+        self._wanted_after = -1
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
 
     async def await_complete(self) -> None:
         """Returns once a round that began after this call has gathered all that the stripes had saved."""
         self.wanted.set()
         self._owed_since = self._owed_since or asyncio.get_running_loop().time()
+        self._wanted_after = begun = self._begun
         try:
-            await self._await_later_than(self._begun, PATIENCE_S)
+            await self._await(lambda: self._completed > begun, PATIENCE_S)
         except TimeoutError:
             raise Unavailable(
                 "a log that this partition is spread over does not answer; see `kestrel status`"
@@ -45,13 +49,13 @@ class Rounds:
 
     async def await_running(self) -> None:
         """Gives a round that is under way a moment to end. A stream's update would otherwise just miss it."""
-        if self._completed < self._begun:
+        if (ended := self._ended) < self._begun:
             with contextlib.suppress(TimeoutError):
-                await self._await_later_than(self._completed, RUNNING_S)
+                await self._await(lambda: self._ended > ended, RUNNING_S)
 
-    async def _await_later_than(self, number: int, most_s: float) -> None:
+    async def _await(self, condition: Callable[[], bool], most_s: float) -> None:
         waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = number
+        self._waiters[waiter] = condition
         try:
             async with asyncio.timeout(most_s):
                 await waiter
@@ -63,16 +67,18 @@ class Rounds:
         self.wanted.clear()
         return self._begun
 
-    def complete(self) -> None:
-        """For the round that began last."""
-        self._completed, self._completed_at = self._begun, asyncio.get_running_loop().time()
-        self._owed_since = self._completed_at if self.wanted.is_set() else None
-        for waiter, begun in self._waiters.items():
-            if begun < self._begun and not waiter.done():
+    def complete(self, number: int | None = None) -> None:
+        """The round that began last has ended. It has completed those up to that number, or by default all."""
+        self._ended, number = self._begun, self._begun if number is None else number
+        if number > self._completed:
+            self._completed, self._completed_at = number, asyncio.get_running_loop().time()
+            self._owed_since = self._completed_at if self._wanted_after >= number else None
+        for waiter, condition in self._waiters.items():
+            if condition() and not waiter.done():
                 waiter.set_result(None)
 
     def end(self, cause: str) -> None:
-        self._completed = self._begun
+        self._ended = self._completed = self._begun
         self.wanted.clear()
         for waiter in self._waiters:
             if not waiter.done():

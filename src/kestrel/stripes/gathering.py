@@ -1,15 +1,18 @@
-"""A home's side of a round: it asks every stripe for its next stretch, and gives their events positions."""
+"""A home's side of a round: it asks each stripe for its next stretch, and gives their events positions.
+
+A stripe has one open question at most. A round goes on without a slow stripe, and a later round logs its answer.
+"""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from copy import copy
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from kestrel.archive import packing
 from kestrel.cluster import layouts
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
@@ -18,8 +21,8 @@ from kestrel.partition.home import Home
 from kestrel.partition.intake import SCREENED_BYTES
 from kestrel.partition.screen import may_screen
 from kestrel.slowpath.lost_files import fold_without
-from kestrel.slowpath.parts import all_of
 from kestrel.stripes import rules
+from kestrel.stripes.adding import Adder
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import STRETCH_BYTES, AskStretch, Report, RulesVersion
 from kestrel.timeline.records import Announced, Gathered, Passed, Released
@@ -37,7 +40,7 @@ BUSY_EVENTS = 2000
 LEAST_S = 0.02
 """Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
 LOOP_SHARE = 0.25
-"""With many campaigns, rounds are also spaced so that adding up their counts takes only this much of the loop."""
+"""With many campaigns, rounds are also spaced so that adding up their counts takes only this much of a core."""
 REPEATED_BYTES = 4096
 """Rules of up to this size go with every question, so that a stripe's new leader has them at once."""
 REPEAT_AFTER_S, ANSWER_WITHIN_S = 1.0, 3.9
@@ -45,6 +48,11 @@ REPEAT_AFTER_S, ANSWER_WITHIN_S = 1.0, 3.9
 COUNTS_BYTES = 2 * MIB
 """Stretches are kept so short that a round's packed counts take about this much at most. Adding up a whole backlog
 with views would hold the loop until the leader was replaced, and then the next leader's too."""
+SLOW_S, SLOW_RATIO = 0.12, 3
+"""A round leaves a stripe behind once it has taken this long, and this many times as long as the quickest."""
+GONE_S = 5.0
+"""Rounds wait for a stripe that has been silent for this long. No step can end without it, so they would pile up."""
+_TERMS = attrgetter("stripe.gathered", "stripe.broken", "barrier", "is_announced", "refolded", "rules_version")
 
 
 class _Told(NamedTuple):
@@ -52,15 +60,27 @@ class _Told(NamedTuple):
     stamp: Stamp | None = None
 
 
+class _Question(NamedTuple):
+    request: AskStretch
+    stamp: int
+    """The home's log time when it was asked."""
+    asked_at: float
+    answer: asyncio.Task[Report]
+
+
 class Gatherer:
     """One leadership's."""
 
     def __init__(self, node: Host, partition: Home) -> None:
         self._node, self._partition, self._rounds = node, partition, partition.rounds
-        self._round = partition.timeline.position, 0
+        self._round, self._adder = (partition.timeline.position, 0), Adder(node)
         self._busy_s = self._busy_until = 0.0
         self._stretch_bytes = COUNTS_BYTES // max(1, len(partition.timeline.spread.stripes))
         self._told: dict[int, _Told] = {}
+        self._open: dict[int, _Question] = {}
+        self._reached: dict[int, tuple[int, int]] = {}
+        """By stripe, the round and the stamp of the last question whose logged answer left nothing behind."""
+        self._barrier_awaits: list[asyncio.Task[Report]] | None = None
         self._hopeless: set[tuple[str, str]] = set()
         self._rules_key: object = None
         self._schedule: object = None
@@ -68,12 +88,18 @@ class Gatherer:
 
     async def run(self) -> None:
         """Readers wait for it, so unlike other duties it takes no longer rest after a failure."""
-        while True:
-            began, is_behind, self._busy_s = self._node.now(), False, 0.0
-            with self._partition.trouble.attempt(DUTY):
-                is_behind = await self._advance()
-            if not is_behind:
-                await self._rest(began)
+        try:
+            while True:
+                began, is_behind, self._busy_s = self._node.now(), False, 0.0
+                try:
+                    is_behind = await self._advance()
+                except Exception as error:
+                    self._withdraw(self._open)
+                    self._partition.trouble.note(DUTY, error)
+                if not is_behind:
+                    await self._rest(began)
+        finally:
+            self._withdraw(self._open)
 
     async def _rest(self, began: Now) -> None:
         def after_turn(period_s: float, least_s: float) -> float:
@@ -92,47 +118,95 @@ class Gatherer:
         """Returns whether there is more to do at once."""
         partition = self._partition
         if not partition.timeline.spread.stripes:
+            self._withdraw(self._open)
             self._rounds.end(f"partition {partition.number} has just returned to one log")
+            partition.trouble.clear(DUTY)
             return False
         if partition.timeline.spread.has_reached_barrier:
             return await partition.propose(Passed())
-        if is_barrier_due(partition.timeline):
+        if self._may_announce():
             return await partition.propose(Announced())
         self._round = self._round[0], self._rounds.begin()
-        if is_complete := await self._gather():
-            self._rounds.complete()
-        return not is_complete or partition.timeline.spread.announced is not None
+        is_behind = await self._gather()
+        if all(self._node.now().monotonic < each.asked_at + REPEAT_AFTER_S for each in self._open.values()):
+            partition.trouble.clear(DUTY)
+        return is_behind or partition.timeline.spread.announced is not None
+
+    def _may_announce(self) -> bool:
+        """A barrier holds all stripes until the slowest has reached it. So those that are slow now answer first."""
+        if not is_barrier_due(self._partition.timeline):
+            self._barrier_awaits = None
+            return False
+        if self._barrier_awaits is None:
+            self._barrier_awaits = [each.answer for each in self._open.values()]
+        return not any(each.answer in self._barrier_awaits for each in self._open.values())
 
     async def _gather(self) -> bool:
+        """Returns whether there is more to gather at once."""
         partition, timeline = self._partition, self._partition.timeline
-        began, basis, switching = partition.stamp(), timeline.counting_basis(), self._rounds.switching
-        reports = await all_of(map(self._ask, list(map(self._request, timeline.spread.seats()))))
-        if failure := next((each.failure for each in reports if each.failure), None):
+        basis, switching = timeline.counting_basis(), self._rounds.switching
+        requests = {seat.stripe.number: self._request(seat) for seat in timeline.spread.seats()}
+        self._ask_idle(requests)
+        await self._await_answers()
+        answers = {number: each.answer.result() for number, each in self._open.items() if each.answer.done()}
+        answered = {number: self._open.pop(number) for number in answers}
+        if failure := next((each.failure for each in answers.values() if each.failure), None):
             await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
             raise Unavailable(failure.cause)
         self._hopeless.clear()
-        reports = _up_to_first_suspension(reports)
-        is_complete, pending = all(each.is_complete for each in reports), [each.pending for each in reports]
-        adding_from = self._node.now().monotonic
-        record = Gathered(
-            basis,
-            tuple(each.stretch for each in reports),
-            began if is_complete else 0,
-            packing.add_up(each.counts for each in reports),
-            None if None in pending else packing.add_up(filter(None, pending)),
-        )
-        self._busy_s = self._node.now().monotonic - adding_from
-        self._stretch_bytes = _fitting_bytes(record) or self._stretch_bytes
-        if (events := sum(each.events for each in record.stretches)) >= BUSY_EVENTS:
-            self._busy_until = adding_from + 2 * EVERY_S
+        reports = _up_to_first_suspension([answers.get(number) or _nothing(each) for number, each in requests.items()])
+        whole = {number: answered[number] for number, each in zip(requests, reports, strict=True) if each.is_complete}
+        reached = {number: self._reached.get(number, (0, 0)) for number in requests}
+        reached |= {number: (each.request.round[1], each.stamp) for number, each in whole.items()}
+        oldest_round, as_of = min(reached.values())
+        record = await self._add_up(basis, reports, as_of)
         if switching != self._rounds.switching:
-            return False
-        if not await partition.propose(record, 1 + events):
-            return False
+            return True
+        if not await partition.propose(record, 1 + sum(each.events for each in record.stretches)):
+            return True
         for each in record.stretches:
-            if each.lost:  # Only the commit shows it: a deposed leader's outdated question gets such an answer too.
+            # Only the commit shows it: a deposed leader's outdated question gets such an answer too.
+            if each.lost and each.broken:  # A sound stripe has only skipped positions after a crash.
                 logger.error("partition %d: positions %s of log %d are lost", partition.number, each.lost, each.stripe)
-        return is_complete
+        self._reached = reached
+        self._rounds.complete(oldest_round)
+        return len(whole) < len(answered) or any(each.request.round < self._round for each in answered.values())
+
+    def _ask_idle(self, requests: dict[int, AskStretch]) -> None:
+        """Also those whose open question is outdated."""
+        still_good = {number for number, each in self._open.items() if _is_alike(each.request, requests.get(number))}
+        self._withdraw(self._open.keys() - still_good)
+        stamp, now = self._partition.stamp(), self._node.now().monotonic
+        for number, request in requests.items():
+            if number not in self._open:
+                self._open[number] = _Question(request, stamp, now, asyncio.create_task(self._ask(request)))
+
+    async def _await_answers(self) -> None:
+        """Returns once all stripes have answered, one has failed, or the others are slow."""
+        began, answers = self._node.now().monotonic, [each.answer for each in self._open.values()]
+        is_silent, left_s = any(began > each.asked_at + GONE_S for each in self._open.values()), None
+        if not (is_silent or self._hopeless or self._partition.timeline.spread.announced):
+            await asyncio.wait(answers, return_when=asyncio.FIRST_COMPLETED)
+            quickest_s = self._node.now().monotonic - began
+            left_s = max(SLOW_S, SLOW_RATIO * quickest_s) - quickest_s
+        if not all(each.done() for each in answers):
+            await asyncio.wait(answers, timeout=left_s, return_when=asyncio.FIRST_EXCEPTION)
+
+    def _withdraw(self, numbers: Iterable[int]) -> None:
+        for number in list(numbers):
+            if not (answer := self._open.pop(number).answer).cancel() and not answer.cancelled():
+                answer.exception()  # Or asyncio would log it.
+
+    async def _add_up(self, basis: tuple[int, ...], reports: Sequence[Report], as_of: int) -> Gathered:
+        counts, counts_s = await self._adder.add_up(each.counts for each in reports)
+        parts = [each.pending for each in reports]
+        pending, pending_s = (None, 0.0) if None in parts else await self._adder.add_up(filter(None, parts))
+        record = Gathered(basis, tuple(each.stretch for each in reports), as_of, counts, pending)
+        self._busy_s = counts_s + pending_s
+        self._stretch_bytes = _fitting_bytes(record) or self._stretch_bytes
+        if sum(each.events for each in record.stretches) >= BUSY_EVENTS:
+            self._busy_until = self._node.now().monotonic + 2 * EVERY_S
+        return record
 
     def _request(self, seat: Seat) -> AskStretch:
         timeline = self._partition.timeline
@@ -186,13 +260,13 @@ class Gatherer:
                     return Report(stretch, True)
                 calls.add(asyncio.create_task(call()))
                 done, calls = await asyncio.wait(calls, timeout=REPEAT_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
-                if report := next(filter(None, await asyncio.gather(*done)), None):
+                if report := next(filter(None, [each.result() for each in done]), None):
                     return report
                 self._partition.trouble.note(DUTY, Unavailable(f"log {number} is slow to answer, or has no leader"))
         finally:
             for each in calls:
                 each.cancel()
-        return Report(Stretch(number, request.stripe.gathered, request.stripe.gathered))  # The round will be void.
+        return _nothing(request)  # The round will be void.
 
     def _current_rules(self) -> tuple[RulesVersion, bytes]:
         timeline, switching = self._partition.timeline, self._rounds.switching
@@ -203,6 +277,15 @@ class Gatherer:
             self._rules_key, self._schedule = key, timeline.schedule
             self._rules = (timeline.position, switching), rules.extract(timeline, replay)
         return self._rules
+
+
+def _nothing(request: AskStretch) -> Report:
+    return Report(Stretch(request.stripe.number, request.stripe.gathered, request.stripe.gathered))
+
+
+def _is_alike(earlier: AskStretch, present: AskStretch | None) -> bool:
+    """Whether an answer to the earlier question may be logged in place of one to the present question."""
+    return present is not None and _TERMS(earlier) == _TERMS(present)
 
 
 def _fitting_bytes(record: Gathered) -> int:

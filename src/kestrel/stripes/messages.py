@@ -13,7 +13,7 @@ Hopeless = tuple[tuple[str, str], ...]
 """Custom rules that fail whatever the event, each with the node on which it does."""
 
 STRETCH_BYTES = 64 * MIB
-"""Only plugins are counted with breaks. On a busy loop each takes a whole turn, and rounds would fall behind."""
+"""Each round has a fixed cost, so with short stretches a backlog would not shrink."""
 
 
 @topic(0xE3A81C57)

@@ -6,6 +6,7 @@ So rules are no part of a stripe's log. If they change before the stretch is log
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,7 @@ from kestrel.fastpath.state import calls_plugins
 from kestrel.partition.intake import shifted
 from kestrel.partition.screen import Exemptions, Screen, run_job
 from kestrel.partition.submit import Part
+from kestrel.python import Threads
 from kestrel.slowpath.untried import at_fault
 from kestrel.storage.store import with_files
 from kestrel.stripes.host import Host
@@ -103,17 +105,19 @@ class Rules:
 
     async def count(self, batches: Sequence[Batch], may_suspend: Callable[[str], bool]) -> Counts:
         """The events are saved, and can't be refused. So a rule that fails whatever the event must be suspended."""
-        events = list(_decoded(batches))
+        breaks, events = Breaks(lambda: self._node.now().monotonic), []
+        for columns in _decoded(batches):
+            events.append(columns)
+            await breaks.take_if_due()
         has_code = self._has_pending_code()
         exempt = await self._try_custom_rules(batches, events, has_code, may_suspend)
         slices = [(columns, batch.counted) for batch, columns in zip(batches, events, strict=True)]
-        breaks = Breaks(lambda: self._node.now().monotonic)
         if has_plugins := calls_plugins(self._timeline):
             slices = list(_slices(batches))
         while True:
             try:
                 async with self._counting if has_plugins else contextlib.nullcontext():
-                    counts = await self._count(slices, exempt, breaks if has_plugins else None)
+                    counts = await self._count(slices, exempt, breaks)
                 return counts if has_code else counts._replace(pending=None)
             except DefinitionFailed as error:
                 found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
@@ -129,8 +133,8 @@ class Rules:
             return False
 
     async def _compile(self, schedule: Schedule) -> Counter:
-        counter, start = Counter(), self._timeline.closed_until
-        await with_files(self._node.files, lambda: asyncio.to_thread(counter.prepare, schedule, start))
+        counter, start, run = Counter(), self._timeline.closed_until, asyncio.get_running_loop().run_in_executor
+        await with_files(self._node.files, lambda: run(_compilers(), counter.prepare, schedule, start))
         return counter
 
     async def _compile_pending(self, epoch: Epoch) -> Counter | None:
@@ -168,7 +172,7 @@ class Rules:
             raise RulesFailHere(hopeless)
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
-    async def _count(self, slices: Sequence[tuple[Columns, Mask]], exempt: Exemptions, breaks: Breaks | None) -> Counts:
+    async def _count(self, slices: Sequence[tuple[Columns, Mask]], exempt: Exemptions, breaks: Breaks) -> Counts:
         placed = [(number, each) for number, each in shifted(exempt, UNPLACED) if not each.raised]
 
         def exempting(epoch: Epoch) -> Epoch:
@@ -179,8 +183,7 @@ class Rules:
             counter, schedule = Counter(), [(first, exempting(epoch)) for first, epoch in schedule]
             for columns, counted in slices:
                 counter.add(columns, schedule, counted)
-                if breaks:
-                    await breaks.take_if_due()
+                await breaks.take_if_due()
             return packing.export(counter)
 
         pending = self._pending_if_ready()
@@ -188,6 +191,12 @@ class Rules:
         if not (self._timeline.pending and self._timeline.pending.screened):
             return Counts(current, b"", exempt)
         return Counts(current, await under([(0, pending)]) if pending else None, exempt)
+
+
+@cache
+def _compilers() -> Threads:
+    """Rounds wait for compiling, so it must not queue behind the folds that a resize puts on the loop's threads."""
+    return Threads(8, "rules")
 
 
 def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:

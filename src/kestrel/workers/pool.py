@@ -39,6 +39,7 @@ Lane = Literal[
     "scan",
     "log",
     "rules",
+    "rounds",
     "step",
     "recount",
     "ids",

@@ -41,6 +41,7 @@ NICENESS = {
     "read": 0,
     "stream": 0,
     "rules": 0,
+    "rounds": 0,
     "series": 2,
     "scan": 2,
     "step": 5,
