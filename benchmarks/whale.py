@@ -1,6 +1,6 @@
 """Half of the events in one advertiser, the whale, on a new local cluster of any version with six partitions.
 
-    python -m benchmarks.whale 2000000 --over 6 [--kestrel CHECKOUT/.venv/bin/kestrel] [--generator LIKEWISE]
+    python -m benchmarks.whale 2000000 [--over 6] [--kestrel CHECKOUT/.venv/bin/kestrel] [--generator LIKEWISE]
 
 The generator's freshness pools 2,000 streams, of which the whale has one. So this script also probes the whale alone.
 It checks every count, and shows which processes were busiest. Other flags go to `kestrel bench`.
@@ -111,7 +111,7 @@ async def apply_load(args: argparse.Namespace, flags: list[str], cluster: LocalC
 async def measure(args: argparse.Namespace, flags: list[str], folder: Path) -> bool:
     up = f"--nodes {args.nodes} --partitions 6 --port {args.port} --lateness 10s --ahead 5s".split()
     async with local_cluster(folder, up, kestrel=[args.kestrel]) as cluster:
-        if args.over > 1:
+        if args.over:
             spread = [args.kestrel, "cluster", "spread", advertiser_name(0), f"--over={args.over}", "--timeout=1m"]
             await asyncio.to_thread(subprocess.run, [*spread, f"--dir={folder}"], check=True)
         if args.apart:
@@ -120,6 +120,7 @@ async def measure(args: argparse.Namespace, flags: list[str], folder: Path) -> b
         if args.metrics:
             print(*scrapes.lines(scrapes.scrape(list(cluster.access().gateways)), args.metrics), sep="\n")
         logs = "".join(log.read_text() for log in sorted((folder / "logs").glob("*.log")))
+    print(*sorted(line[11:] for line in logs.splitlines() if re.search("is to have|resized to", line)), sep="\n")
     complaints = [line[:200] for line in logs.splitlines() if " INFO " not in line]
     print(f"{len(complaints)} lines of warnings in the logs", *complaints[-2:], sep="\n")
     return is_right
@@ -131,7 +132,7 @@ if __name__ == "__main__":
     )
     rig.add_flags(parser)
     parser.add_argument("rate", type=int, help="events a second, of all advertisers")
-    parser.add_argument("--over", type=int, default=1, help="logs for the whale's partition")
+    parser.add_argument("--over", type=int, help="logs for the whale's partition (default: the cluster chooses)")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--apart", action="store_true", help="one core for each node with its workers")
     parser.add_argument("--seconds", type=int, default=60, help="to measure for")

@@ -1,0 +1,58 @@
+"""How a new cluster of six partitions meets a load by itself: what it spreads and when, and how fresh it then is.
+
+    python -m benchmarks.surge --nodes 12 --tls --rate 1.6e6 --whale 0.5 --senders 4800 --warm-up 30s --duration 30s
+    python -m benchmarks.surge --nodes 12 --tls --rate 4e5 --step 8e5 --step-at 5s --duration 50s
+
+All flags go to `kestrel bench`, which checks every count.
+"""
+
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+
+FLAGS = "--json --partitions 6 --start-at now"
+SHOWN = "ok", "saved_per_s", "refused_percent", "freshness_ms", "worst_10s_largest", "worst_10s_others", "step"
+DECISIONS = "needs .* cores|resized to|for slow"
+LOOK_EVERY_S = 5
+
+
+def loops_s(folder: Path) -> list[float]:
+    """The CPU time of each node's main thread."""
+    try:
+        nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        return [sum(psutil.Process(node["pid"]).threads()[0][1:]) for node in nodes]
+    except (OSError, psutil.Error):
+        return []
+
+
+def main() -> int:
+    with tempfile.TemporaryDirectory(prefix="kestrel-surge-") as name, tempfile.TemporaryFile() as output:
+        folder, before, looks = Path(name), [], []
+        command = [sys.executable, "-m", "kestrel", "bench", "--dir", name, *FLAGS.split(), *sys.argv[1:]]
+        with subprocess.Popen(command, stdout=output) as bench:
+            while bench.poll() is None:
+                time.sleep(LOOK_EVERY_S)
+                after = loops_s(folder)
+                busy = [round(100 * (new - old) / LOOK_EVERY_S) for old, new in zip(before, after, strict=False)]
+                looks.append((sum(busy), busy, psutil.cpu_times_percent().idle))
+                before = after
+        lines = [line for log in folder.glob("logs/*.log") for line in log.read_text().splitlines()]
+        output.seek(0)
+        figures = json.load(output)
+    print(
+        *sorted(re.sub(r"^\S{11}(\S{10}).*?: ", r"\1 ", each) for each in lines if re.search(DECISIONS, each)), sep="\n"
+    )
+    print("loops in percent, in the third busiest look: {1}, with {2}% of cores idle".format(*sorted(looks)[-3]))
+    print("p99 over time:", *(each["freshness_p99_ms"] for each in figures["over_time"]))
+    print(*(f"{name} {figures.get(name)}" for name in (*SHOWN, "generator")), sep="; ")
+    return bench.returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())
