@@ -65,6 +65,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [The slow path is the archiver](slow-path-is-the-archiver.md)
 - [Steps that overlap](steps-that-overlap.md)
 - [Even disks](even-disks.md)
+- [Imports in linear time](linear-imports.md)
 - [The archive's layout](archive-layout.md)
 - [A second pass over a step's cost, and who writes Parquet](writing-parquet.md)
 - [Result blocks](blocks.md)

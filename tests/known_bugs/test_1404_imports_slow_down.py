@@ -1,20 +1,20 @@
-"""Bug 1404: each late event is looked for in every row group near its minute, so an import slows down as it goes."""
+"""What is left of bug 1404: a new step worker looks for each late event in every earlier row group near its minute."""
 
 from unittest.mock import patch
 
 from kestrel.archive import index
+from kestrel.slowpath.step import forget_partition
 from tests.known_bugs.expecting import known_bug, require
-from tests.serving.world import START, World
+from tests.serving.world import World
+from tests.slowpath.test_imports import EVENTS, STEPS, impressions
 
-STEPS, EVENTS = 12, 50
 
-
-@known_bug("a late event's cost grows with the archives of its minute")
-def test_a_late_event_costs_no_more_at_the_end_of_an_import(tmp_path):
-    world, time, probed = World(tmp_path, seed=1), (START - 600) * 60_000, []
+@known_bug("after a takeover, a late event's cost grows with the archives of its minute")
+def test_a_late_event_costs_no_more_under_a_new_leader(tmp_path):
+    world, probed = World(tmp_path, seed=1), []
     for step in range(STEPS):
-        common = {"type": "impression", "advertiser": "a1", "campaign": "c1", "time": time}
-        world.accept([common | {"id": f"{step}-{number}"} for number in range(EVENTS)])
+        forget_partition(world.store, 0)
+        world.accept(impressions(f"{step}-{number}" for number in range(EVENTS)))
         with patch.object(index, "probe", wraps=index.probe) as probe:
             world.settle()
         probed.append(sum(len(call.args[2]) for call in probe.call_args_list))

@@ -41,8 +41,10 @@ def read_runs(data: _Bytes, width: int, limit: int, out: NDArray[np.int32] | Mas
 
 def read_deltas(data: _Bytes, out: NDArray[np.int64], /) -> None: ...
 def read_texts(data: _Bytes, count: int, /) -> tuple[bytes, bytes]: ...
-def fill_filter(pages: _Integers, bits: NDArray[np.uint16], out: NDArray[np.uint8], /) -> None:
-    """Sets each key's eight bits in its page of 2 KiB."""
+def use_filter(
+    pages: _Integers, bits: NDArray[np.uint16], filter: NDArray[np.uint8], found: NDArray[np.bool_] = ..., /
+) -> None:
+    """Sets each key's eight bits in its page of 2 KiB. If given `found`, it tests them instead."""
 
 def narrow(values: _Integers, wide: bool, base: int, cuts: NDArray[np.int64], /) -> list[bytes]:
     """Each stretch less `base`, in the narrowest unsigned type that holds it, or as nothing if it is all zeros."""

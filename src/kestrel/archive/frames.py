@@ -2,7 +2,9 @@
 
 import os
 import struct
+from collections.abc import Sequence
 from contextlib import nullcontext
+from itertools import chain
 from pathlib import Path
 from typing import NoReturn, Self
 
@@ -58,6 +60,11 @@ class FrameWriter:
         self.offset += self._file.write(data) + self._file.write(xxh3_64_digest(data))
         self._writeback.reach(self.offset)
         return offset, len(data)
+
+    def write_all(self, frames: Sequence[bytes | memoryview]) -> None:
+        """For many small ones, whose calls would cost more than their bytes."""
+        self.offset += self._file.write(b"".join(chain(*zip(frames, map(xxh3_64_digest, frames), strict=True))))
+        self._writeback.reach(self.offset)
 
     def copy(self, source: "FrameReader", offset: int, size: int) -> int:
         """Some whole frames, as they are. Returns their new offset."""

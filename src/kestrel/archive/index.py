@@ -53,13 +53,29 @@ def _quarters(keys: Keys) -> NDArray[np.uint16]:
     return np.ascontiguousarray(keys, "<u8").view("<u2")
 
 
+class Bloom:
+    """A filter in memory."""
+
+    def __init__(self, keys: int, bits_per_key: int) -> None:
+        self.pages = np.zeros((-(-keys * bits_per_key // _PAGE_BITS), _PAGE_BYTES), np.uint8)
+
+    def add(self, keys: Keys) -> None:
+        _kernels.use_filter(_pages_of(keys, len(self.pages)), _quarters(keys), self.pages)
+
+    def may_hold(self, keys: Keys) -> Mask:
+        return _test(_pages_of(keys, len(self.pages)), keys, self.pages)
+
+
+def _test(page: Integers, keys: Keys, pages: NDArray[np.uint8]) -> Mask:
+    _kernels.use_filter(page, _quarters(keys), pages, found := np.empty(len(keys), np.bool_))
+    return found
+
+
 def write_filter(file: FrameWriter, group: Group, keys: Keys, bits_per_key: int) -> Filter:
-    pages = -(-len(keys) * bits_per_key // _PAGE_BITS)
-    bits, offset = np.zeros((pages, _PAGE_BYTES), np.uint8), file.offset
-    _kernels.fill_filter(_pages_of(keys, pages), _quarters(keys), bits)
-    for page in bits:
-        file.write(page.data)
-    return Filter(group, offset, pages)
+    bloom, offset = Bloom(len(keys), bits_per_key), file.offset
+    bloom.add(keys)
+    file.write_all([page.data for page in bloom.pages])
+    return Filter(group, offset, len(bloom.pages))
 
 
 def copy_filter(source: FrameReader, each: Filter, file: FrameWriter) -> Filter:
@@ -89,8 +105,5 @@ def probe(file: FrameReader, each: Filter, keys: Keys) -> Mask:
     """Which of the keys the row group may hold."""
     page = _pages_of(keys, each.pages)
     wanted = np.bincount(page).astype(np.bool_)
-    data = b"".join([file.read(each.offset + at * _STRIDE, _PAGE_BYTES) for at in wanted.nonzero()[0].tolist()])
-    bits = _quarters(keys) & np.uint16(_PAGE_BITS - 1)
-    found = np.frombuffer(data, np.uint8).take(((wanted.cumsum() - 1).take(page) * _PAGE_BYTES)[:, None] + (bits >> 3))
-    result: Mask = np.asarray((found >> (bits & 7) & 1).all(axis=1))
-    return result
+    data = bytearray().join([file.read(each.offset + at * _STRIDE, _PAGE_BYTES) for at in wanted.nonzero()[0].tolist()])
+    return _test((wanted.cumsum() - 1).take(page), keys, np.frombuffer(data, np.uint8))

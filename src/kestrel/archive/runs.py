@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from kestrel.archive.frames import Extent, FrameReader, FrameWriter
+from kestrel.archive.frames import CHECKSUM_BYTES, Extent, FrameReader, FrameWriter
 from kestrel.archive.packing import pack, unpack
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
@@ -35,6 +35,7 @@ SHELF_FORMAT = 2
 """Format 1, with packed rows of views."""
 LEAST_IDS = 2**18
 """Fewer stay in memory, and go into a later run."""
+_PAGES_AT_ONCE = 128
 
 
 class _Header(Struct, frozen=True, omit_defaults=True):
@@ -65,7 +66,10 @@ def write_run(
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
         with FrameWriter(path) as file:
-            offsets = np.array([*(file.write(page)[0] for page in contents.pages), file.offset], "<i8")
+            pages = list(contents.pages)
+            offsets = np.cumsum([0, *(len(page) + CHECKSUM_BYTES for page in pages)], dtype="<i8")
+            for first in range(0, len(pages), _PAGES_AT_ONCE):
+                file.write_all(pages[first : first + _PAGES_AT_ONCE])
             pieces = [
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]

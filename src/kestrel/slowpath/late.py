@@ -22,9 +22,11 @@ from kestrel.counting.definition import Counter, shifts
 from kestrel.counting.epoch import IDENTITY, Schedule
 from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
+from kestrel.counting.shares import Share
 from kestrel.counting.text import Mask
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.blame import blaming, under_cap
+from kestrel.slowpath.imported import Imported
 from kestrel.storage.ranges import STRIPED_BYTES, Remote, prefetch
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
@@ -40,7 +42,13 @@ class LateRecords:
     """
 
     def __init__(
-        self, store: FileStore, settings: Settings, files: Sequence[FileRef], records: Records, late: Mask
+        self,
+        store: FileStore,
+        settings: Settings,
+        files: Sequence[FileRef],
+        records: Records,
+        late: Mask,
+        imported: Imported,
     ) -> None:
         self._store, self._settings, self._margin = store, settings, settings.dedup_minutes
         rows = late.nonzero()[0]
@@ -53,6 +61,9 @@ class LateRecords:
         self._step, self._records = records, records.take(self.rows)
         self._click, (self._advertisers, self._advertiser) = self._records.click, self._records.advertisers
         self._names: list[str] = self._advertisers.to_pylist()
+        self._imported = imported
+        self._repeated = self._imported.may_hold(self._index_keys).nonzero()[0]
+        """The only ones that can have twins among the records that `imported` covers."""
         self._sieve = Sieve(self._own.keys)
         nearby = Minutes.of(self._own.minute).widen(self._margin)
         self._files = {file.name: file for file in files if nearby.overlaps(file.start, file.end)}
@@ -142,16 +153,16 @@ class LateRecords:
         return [self._names[rank] for rank in distinct(self._advertiser.take(some)).tolist()]
 
     def _archived_twins(self) -> Iterator[Sightings]:
-        archives = [file for file in self._files.values() if file.kind == "archive"]
+        archives = [file for file in self._files.values() if file.kind == "archive" and self._may_have_twins(file)]
         indexes = self._store.sources([self._files[index.index_name(archive.name)] for archive in archives])
         prefetch(
             extent
-            for path in indexes
+            for archive, path in zip(archives, indexes, strict=True)
             if isinstance(path, Remote)
-            for _, each, some in self._candidates(path)
+            for _, each, some in self._candidates(archive, path)
             for extent in index.probed_ranges(path, each, self._index_keys.take(some, axis=0))
         )
-        hits = [(archive, *hit) for archive, path in zip(archives, indexes, strict=True) for hit in self._probe(path)]
+        hits = [(each[0], *hit) for each in zip(archives, indexes, strict=True) for hit in self._probe(*each)]
         paths = self._sources([(archive, group) for archive, _, group, _ in hits])
         parts = in_turn([(path, number, group) for path, (_, number, group, _) in zip(paths, hits, strict=True)])
         for part, (*_, some) in zip(parts, hits, strict=True):
@@ -170,22 +181,31 @@ class LateRecords:
         others = iter(store.sources(archive for archive, _ in groups if archive.name not in remote))
         return [remote.get(archive.name) or next(others) for archive, _ in groups]
 
-    def _probe(self, path: Source) -> Iterator[tuple[int, Group, Integers]]:
+    def _probe(self, archive: FileRef, path: Source) -> Iterator[tuple[int, Group, Integers]]:
         """The row groups of one archive that may hold twins, each with the late records whose twins those may be."""
         with FrameReader(path) as file:
-            for number, each, some in self._candidates(path):
+            for number, each, some in self._candidates(archive, path):
                 if (hit := index.probe(file, each, self._index_keys.take(some, axis=0))).any():
                     yield number, each.group, some[hit]
 
-    def _candidates(self, path: Source) -> Iterator[tuple[int, index.Filter, Integers]]:
+    def _candidates(self, archive: FileRef, path: Source) -> Iterator[tuple[int, index.Filter, Integers]]:
         """The filters of one index that must be probed, each with the late records to probe it for."""
         for number, each in enumerate(index.filters_of(path)):
             group = each.group
-            begin, end = self._own.minute.searchsorted((group.start - self._margin, group.end + self._margin))
-            if begin == end:
+            if not len(some := self._near(group, archive.share)):
                 continue
-            advertiser, fits = self._advertiser[begin:end], self._click[begin:end] == group.clicks
+            advertiser, fits = self._advertiser.take(some), self._click.take(some) == group.clicks
             fits &= advertiser >= bisect_left(self._names, group.lowest_advertiser)
             fits &= advertiser < bisect_right(self._names, group.highest_advertiser)
-            if len(some := begin + fits.nonzero()[0]):
+            if len(some := some[fits]):
                 yield number, each, some
+
+    def _may_have_twins(self, archive: FileRef) -> bool:
+        return not self._imported.covers(archive, archive.share) or len(self._near(archive, archive.share)) > 0
+
+    def _near(self, records: FileRef | Group, share: Share | None) -> Integers:
+        """The late records that could have twins among those."""
+        span = self._own.minute.searchsorted((records.start - self._margin, records.end + self._margin))
+        if self._imported.covers(records, share):
+            return self._repeated[slice(*self._repeated.searchsorted(span))]
+        return np.arange(*span)

@@ -38,6 +38,7 @@ from kestrel.counting.versions import duplicates_version
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
+from kestrel.slowpath.imported import Imported
 from kestrel.slowpath.late import LateRecords
 from kestrel.slowpath.subtotals import count_archive
 from kestrel.slowpath.tail import TailEvents, gather, size_of
@@ -205,6 +206,7 @@ class _Rolling:
     """The one in force when it last counted."""
     basis: tuple[int, bool]
     """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
+    imported: Imported
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
     duplicates: Integers = field(default_factory=lambda: np.empty(0, np.int64))
@@ -258,18 +260,21 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         postponed = judged & (records.minute < step.settings.dedup_start(step.closed_until) * step.defers)
         if (judged := judged & ~postponed).any():
             earlier_files = [file for file in step.files if step.lineage.takes_impressions or not file.share]
-            amendment = LateRecords(store, step.settings, earlier_files, records, judged)
+            amendment = LateRecords(store, step.settings, earlier_files, records, judged, state.imported)
             records.duplicate[amendment.rows] = amendment.duplicate
             counts, amended = amendment.counts(step.schedule), amendment.amended()
             marks, runs = amendment.marks(through), amendment.amended_runs()
             files += write_blocks(store, home, step.schedule, {"counts": counts, "marks": marks}, step_edges)
         held = _held(step, records, late)
+        state.imported.add(step.after, through, step.closed_until, records.keys[late.nonzero()])
         state.waiting = {}
         if postponed.any():
             files += write_archive(store, home, records, postponed.nonzero()[0], 0, index.RICH_BITS)
             copies = _near_duplicates(step, records, files[-2].start, files[-2].end)
             deferred = {files[-2].name: _waiting(step, records, postponed | copies)}
         files += _archive(store, step, records, late & ~postponed, ~late)
+    else:
+        state.imported.add(step.after, through, step.closed_until, np.empty((0, 2), np.uint64))
     state.waiting = {}
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
@@ -392,6 +397,8 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
         kept = state.starts if state.closed_until == step.closed_until else []
         state.closed_until, state.starts = step.closed_until, [*dict.fromkeys([*kept, step.after])][-STEPS_AT_ONCE:]
         state.duplicates = state.duplicates_in(state.starts[0], state.through)
+        if state.imported.is_idle(step.closed_until):
+            state.imported = Imported(step.lineage.share, step.after, step.closed_until)
         return state
     is_repeat = state and state.closed_until == step.closed_until and state.starts[0] <= step.after < state.through
     # Its counts can't be rewound, but only a closing needs them.
@@ -401,7 +408,8 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     is_current = step.loaded.basis == (step.refolded, step.lineage.opened) and not step.may_lack_events
     scope = step.files, step.closed_until, step.schedule, step.runs
     restore_fold(store, fold, *scope, lineage=step.lineage, loaded=step.loaded if is_current else NOTHING)
-    return _Rolling(fold, step.closed_until, [step.after], step.after, step.schedule[-1][1].number, basis)
+    imported = Imported(step.lineage.share, step.after, step.closed_until)
+    return _Rolling(fold, step.closed_until, [step.after], step.after, step.schedule[-1][1].number, basis, imported)
 
 
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:

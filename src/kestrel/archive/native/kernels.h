@@ -16,7 +16,7 @@ PyObject *read_struct(PyObject *module, PyObject *args);
 PyObject *read_runs(PyObject *module, PyObject *args);
 PyObject *read_deltas(PyObject *module, PyObject *args);
 PyObject *read_texts(PyObject *module, PyObject *args);
-PyObject *fill_filter(PyObject *module, PyObject *args);
+PyObject *use_filter(PyObject *module, PyObject *args);
 PyObject *user_pairs(PyObject *module, PyObject *args);
 PyObject *different_pairs(PyObject *module, PyObject *args);
 PyObject *narrow(PyObject *module, PyObject *args);

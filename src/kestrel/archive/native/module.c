@@ -5,7 +5,7 @@
 static PyMethodDef functions[] = {
     FUNCTION(pack_uuids),   FUNCTION(unpack_uuids), FUNCTION(pack_ips),     FUNCTION(unpack_ips),
     FUNCTION(read_struct),  FUNCTION(read_runs),    FUNCTION(read_deltas),  FUNCTION(read_texts),
-    FUNCTION(fill_filter),  FUNCTION(narrow),       FUNCTION(fill_buckets), FUNCTION(join_texts),
+    FUNCTION(use_filter),   FUNCTION(narrow),       FUNCTION(fill_buckets), FUNCTION(join_texts),
     FUNCTION(user_pairs),   FUNCTION(different_pairs), {0},
 };
 
