@@ -36,7 +36,8 @@ This was not timed on real machines. It saves waiting, and no CPU.
 | Option | Verdict |
 |---|---|
 | Never wait | Rejected. Of two equal machines one is always second, so every step would cost a `Placed` record, and status would always show a missing copy. |
-| **Wait briefly, and only for a node that was on time before** | Chosen: 0.1 s plus a quarter of the second copy's time. Files under 1 MiB in all get 1 s. |
+| **Wait briefly, and only for a node that was on time before** | Chosen: 0.1 s plus a quarter of the second copy's time. Files under 8 MiB in all get 1 s. |
 
 Before, "on time" meant within 2 s, so a machine at half speed was waited for in every step, and a compaction waited up to 60 s. Now it is waited for once. Its copy goes on, and the file replicator lists it.
-For 10 s that copy doesn't make its node unhealthy. A copy of 16 MiB or more that a node has just verified is not read again for the listing. These gains were shown in tests, and not timed.
+For 10 s status doesn't report that copy as missing, or a busy cluster would always look degraded, and no drain could begin. `cluster wait` does wait for it, unless the file is newer than the command.
+ A copy of 16 MiB or more that a node has just verified is not read again for the listing. These gains were shown in tests, and not timed.

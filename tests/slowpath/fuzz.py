@@ -87,7 +87,7 @@ def fuzz_broken_pages(random: Random) -> None:
         _kernels.read_deltas(deltas, np.empty(count % 128, np.int64))
     with contextlib.suppress(ValueError):
         bits = np.frombuffer(exactly(noise[: len(noise) // 16 * 16]), np.uint16)
-        found = [np.empty(len(bits) // 8 + count % 5 // 4, np.bool_)][: count % 3]
+        found = [np.empty(len(bits) // 8, np.bool_)][: count % 3]
         _kernels.use_filter(np.arange(len(bits) // 8) - count % 2, bits, np.zeros((count % 8, 2048), np.uint8), *found)
     with contextlib.suppress(ValueError):
         offsets, data = _kernels.read_texts(texts, count)

@@ -133,12 +133,14 @@ async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig
 async def test_no_urgent_copies_pile_up_for_a_stalled_node_unless_it_is_needed(rig, monkeypatch):
     monkeypatch.setattr(files, "GRACE_S", 0.05)
     monkeypatch.setattr(files, "STALLED_S", 0.05)
+    monkeypatch.setattr(files, "RESERVE_S", 60)
     leader, released = rig.nodes["a"].files, hold_downloads(rig, "c", monkeypatch)
     refs = [rig.write(size=files.SENT_ALONG_BYTES + 1) for _ in range(6)]
     for ref in refs[:5]:
         assert (await leader.spread([ref], "abc"))[0].holders == ("a", "b")
         monkeypatch.setattr(files, "GRACE_S", 60)  # Only c is late, however busy the machine is.
     monkeypatch.setattr(files, "GRACE_S", 0.05)
+    monkeypatch.setattr(files, "RESERVE_S", 0.05)
     await rig.stop("b")
     needed = asyncio.ensure_future(leader.spread(refs[5:], "abc"))
     released.set()
@@ -674,11 +676,16 @@ async def test_a_slow_third_node_is_not_waited_for_again_and_stays_healthy(rig, 
     monkeypatch.setattr(files, "GRACE_S", 0)
     monkeypatch.setattr(files, "STALLED_S", 3600)
     monkeypatch.setattr(replicator, "ARRIVING_S", 3600)
+    monkeypatch.setattr(catalog, "LARGE_BYTES", files.SENT_ALONG_BYTES)
+    await until(lambda: (each := rig.nodes["a"].files.replicators.get(0)) and each.loaded)
     released, refs = hold_downloads(rig, "c", monkeypatch), []
     for _ in range(3):
         refs.append(await rig.publish(rig.write(size=files.SENT_ALONG_BYTES + 1)))
         monkeypatch.setattr(files, "GRACE_S", 3600)
-    await until(lambda: rig.missing_copies == 3)
-    assert {ref.holders for ref in refs} == {("a", "b")} and not rig.nodes["c"].files.holdings.missing
+    assert {ref.holders for ref in refs} == {("a", "b")}
+    assert (await rig.nodes["a"].files.replicators[0].census()).unconfirmed == 3
+    assert not (rig.missing_copies or rig.nodes["c"].files.holdings.missing)
+    monkeypatch.setattr(replicator, "ARRIVING_S", 0)
+    await until(lambda: rig.missing_copies == rig.nodes["c"].files.holdings.missing == 3)
     released.set()
     await until(lambda: all(rig.holders(ref) == rig.copies(ref) == "abc" for ref in refs))

@@ -10,7 +10,10 @@ _NAMED = 3
 
 
 class Shortfall(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
-    """It errs upwards: an operator who sees no missing copy may take the next machine away."""
+    """It errs upwards: an operator who sees no missing copy may take the next machine away.
+
+    It leaves out only third copies of large files that were published in the last seconds, and are on their way.
+    """
 
     remaking: int = 0
     """Copies that have a source, and a node that takes them."""

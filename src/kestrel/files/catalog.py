@@ -10,10 +10,14 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from kestrel.files.holdings import Assign, Assigned
+from kestrel.limits import MIB
+from kestrel.log.route import COPIES
 from kestrel.timeline import records
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.table import FileTable
 
+LARGE_BYTES = 8 * MIB
+"""New files that have this much together are published with little wait for their third copies."""
 _RETIRED_REMEMBERED = 65_536
 _FILES_IN_ASSIGN = 1024
 
@@ -50,6 +54,8 @@ class Catalog:
         self.retired: OrderedDict[str, None] = OrderedDict()
         self.published: dict[str, float] = {}
         """When each file appeared, if that was under this leader."""
+        self.arriving: dict[str, float] = {}
+        """When each such file appeared, if it had only two copies. The file replicator clears it."""
         self.changed: Names = {}
         """For the file replicator to look at, and clear."""
         self._groups: dict[tuple[str, ...], Names] = defaultdict(dict)
@@ -73,12 +79,14 @@ class Catalog:
         match record:
             case records.Cutover():
                 self._update(files, (*record.removed, *(ref.name for ref in record.files)))
+                self._note_arriving(record.files)
             case records.Staged() | records.Lists() | records.Receive() | records.Book():
                 self._update(files, (ref.name for ref in record.files))
             case records.Missing():
                 self._update(files, (ref.name for ref in record.lists))
             case records.Rewrite():
                 self._update(files, (*record.removed, *(ref.name for ref in record.added)))
+                self._note_arriving(record.added)
             case records.Placed():
                 self._update(files, record.holders)
             case records.Uploaded():
@@ -111,6 +119,10 @@ class Catalog:
             holder.doubted &= message.more
         else:
             holder.serial, holder.untold = 0, holder.names.copy()
+
+    def _note_arriving(self, refs: Collection[FileRef]) -> None:
+        if sum(ref.size for ref in refs) >= LARGE_BYTES:
+            self.arriving |= {ref.name: time.monotonic() for ref in refs if len(ref.holders) == COPIES - 1}
 
     def _update(self, files: dict[str, FileRef], names: Iterable[str]) -> None:
         for name in names:

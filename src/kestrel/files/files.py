@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.cluster.reports import Offload, Shortfall
 from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.files import catalog
 from kestrel.files.borrowing import Borrowing
 from kestrel.files.enrolment import Enrol
 from kestrel.files.garbage import AskNeed, Collector, Verdicts
@@ -48,9 +49,9 @@ GRACE_S, GRACE_SHARE = 0.1, 0.25
 `spread` waits that long only for a node that was on time before. It saves a record, and reading the copy again.
 """
 SMALL_GRACES = 10
-"""Files that are sent along get this many times `GRACE_S`. Even a slow machine stores them in milliseconds."""
-STALLED_S = 2.0
-"""A node that has not stored urgent files after so long gets no more until it has, unless no other takes them."""
+"""Files under `LARGE_BYTES` get this many times `GRACE_S`. Even a slow machine stores them far sooner."""
+STALLED_S = RESERVE_S = 2.0
+"""A node that has not stored urgent files after so long gets no more until it has, unless the others take as long."""
 SENT_ALONG_BYTES = CHUNK_BYTES
 _UNANSWERED_STORES = 64
 """For each node. One that is this far behind is passed over."""
@@ -225,11 +226,11 @@ class Files:
                         raise DamagedFile(ref.name)
                 failed = ", ".join(name for name in targets if name not in holders())
                 raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
-            patience_s = STALLED_S if reserves else None
+            patience_s = RESERVE_S if reserves else None
             if not (pending and (await asyncio.wait(pending, timeout=patience_s, return_when=FIRST_COMPLETED))[0]):
                 calls |= {name: self._store_on(name, refs, urgency, contents) for name in reserves}
                 reserves = []
-        least_s = GRACE_S * (SMALL_GRACES if len(contents) == len(refs) else 1)
+        least_s = GRACE_S * (SMALL_GRACES if sum(ref.size for ref in refs) < catalog.LARGE_BYTES else 1)
         grace_s = least_s + GRACE_SHARE * (time.monotonic() - began)
         for name, call in calls.items():
             call.add_done_callback(partial(self._note_end, name, time.monotonic() + grace_s))

@@ -56,7 +56,7 @@ CALL_REPLICA_S = 2.0
 CALL_HOLDER_S = 20.0
 RETRY_S = 3.0
 ARRIVING_S = 10.0
-"""A file may be published before its third copy has arrived. That node counts as healthy for so long."""
+"""A large file may be published before its third copy has arrived. For so long, that is not reported as missing."""
 _FILES_BETWEEN_PAUSES = 256
 _EXAMINED_BETWEEN_PAUSES = 32
 _CALL_S = 5.0
@@ -202,12 +202,14 @@ class FileReplicator:
             self._look = time.monotonic(), asyncio.create_task(self._look_everywhere())
         changed = await asyncio.shield(self._look[1])
         await self._review_all()
+        arriving = self._arriving()  # Only those that are newer than the question may still lack a copy.
         within_s = None if within_s is None else time.monotonic() - asked_at
         holders = self._catalog.holders
         names = [name for name, holder in holders.items() if holder.names and name not in self._targets.gone]
         asked = () if self.shortfall.missing else names
         unread = changed + sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
         await self._partition.confirm_leadership()
+        unread += sum(at <= asked_at for at in arriving.values())
         return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
 
     async def _look_everywhere(self) -> int:
@@ -318,18 +320,30 @@ class FileReplicator:
     def _assess(self) -> Shortfall:
         held = max((len(holder.names) for holder in self._catalog.holders.values()), default=0)
         self._assess_at = time.monotonic() + held / _ASSESSED_PER_S
-        short = assess(
-            self._catalog, self._wanted, self._targets.gone, self._targets.down | self._copier.refusing, self.stranded()
-        )
+        arriving, unready = self._arriving(), self._targets.down | self._copier.refusing
+        wanted = {name: each for name, each in self._wanted.items() if name not in arriving}
+        short = assess(self._catalog, wanted, self._targets.gone, unready, self.stranded())
         if lost := self.objects.lost & self._catalog.files.keys():
             names = tuple(sorted((*short.lost_names, *lost)))
             return replace(short, sourceless=short.sourceless + len(lost), lost=len(names), lost_names=names)
         return short
 
+    def _arriving(self) -> dict[str, float]:
+        """The new files that lack only a copy which a sound node is taking, with when they appeared."""
+        catalog, since = self._catalog, time.monotonic() - ARRIVING_S
+        catalog.arriving = {name: at for name, at in catalog.arriving.items() if at > since}
+        doubted = (name for name, holder in catalog.holders.items() if holder.doubted)
+        unsound = {*self._targets.down, *self._targets.gone, *self._copier.refusing, *doubted}
+        return {
+            name: at
+            for name, at in catalog.arriving.items()
+            if (want := self._wanted.get(name)) and (ref := catalog.files.get(name))
+            if want.copies == len(want.takers) == 1 and unsound.isdisjoint((*want.takers, *ref.holders))
+        }
+
     def _count_owed(self) -> None:
-        published, due = self._catalog.published, time.monotonic() - ARRIVING_S
-        overdue = (name for name in self._owed if name not in self._wanted or published.get(name, due) <= due)
-        owed = Counter(node for name in overdue for node in self._owed[name])
+        arriving = self._arriving()
+        owed = Counter(node for name, nodes in self._owed.items() if name not in arriving for node in nodes)
         for name in owed.keys() | self._catalog.holders.keys():
             if (holder := self._catalog.holder(name)).owed != owed[name]:
                 holder.owed, holder.due = owed[name], 0.0
