@@ -26,6 +26,7 @@ def extension(name, sources, headers):
         sources=sorted(map(str, sources)),
         depends=sorted(map(str, headers)),
         include_dirs=[str(COUNTING), pyarrow.get_include()],  # the second for the xxHash header that Arrow ships
+        libraries=["dl", "pthread"],
         extra_compile_args=["-std=gnu11", "-Wall", "-fvisibility=hidden"],
     )
 
@@ -34,7 +35,7 @@ setup(
     cmdclass={"build_ext": BuildExtension},
     ext_modules=[
         extension("kestrel.counting._native", COUNTING.glob("*.c"), COUNTING.glob("*.h")),
-        extension("kestrel.http._sockets", HTTP.glob("*.c"), []),
+        extension("kestrel.http._sockets", HTTP.glob("*.c"), [*HTTP.glob("*.h"), *COUNTING.glob("*.h")]),
         extension(
             "kestrel.archive._kernels",
             [*ARCHIVE.glob("*.c"), COUNTING / "views.c"],

@@ -288,9 +288,11 @@ def run_sanitized(seconds: float, first_seed: int) -> int:
             "PYTHONMALLOC": "malloc",
             "LD_PRELOAD": " ".join(runtime),
             "ASAN_OPTIONS": "detect_leaks=0",
+            "PASS_SEEDS": str(int(seconds) + 1),
             "ARROW_DEFAULT_MEMORY_POOL": "system",
         }
         tests = ["pytest", "-qs", "tests/counting", "tests/slowpath/test_formats.py", "--ignore-glob", "*_cluster.py"]
+        tests += ["tests/gateway/test_passes.py"]
         fuzzing = ["tests.counting.fuzz", "--as-built", f"--seconds={seconds}", f"--seed={first_seed}"]
         may_run_out = environment | {"ASAN_OPTIONS": "detect_leaks=0:allocator_may_return_null=1"}
         jobs = (tests, may_run_out), (fuzzing, environment)

@@ -351,7 +351,7 @@ def test_sessions_that_share_buffers_never_get_each_others_records(tmp_path):
         received = session.decrypt(b"")
         client.write(body[100:])
         while up.pending:
-            received += session.decrypt_briefly(up.read(draw.randint(1, 20_000)))
+            received += session.decrypt(up.read(draw.randint(1, 20_000)))
             yield
         down.write(session.encrypt(body[:100]))
         assert received == body and client.read() == body[:100]

@@ -138,10 +138,15 @@ class World:
         for exchange, response in zip(exchanges, responses, strict=True):
             exchange.respond(response)
 
-    def read(self, *_):
-        return False
+    is_reading = False
 
-    doubt = on_connect = close = read
+    def read_then(self, exchanges, bodies, most_bytes, decoding, then):
+        then(False)
+
+    def close(self, *_):
+        pass
+
+    doubt = on_connect = close
 
     def work(self, seconds):
         self.loop.now += seconds

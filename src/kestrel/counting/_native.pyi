@@ -20,6 +20,8 @@ class Router:
         """Adds nothing if the last item lists events to mend, as `flawed` in `native/event.h` does."""
     def admit(self, types: bytes, /) -> None:
         """Sets the added types, as `Decoder.added` in `native/event.h` holds them."""
+    def lend(self) -> object:
+        """A capsule with the `LineDecoder` of `native/lines.h`. The router is busy for as long as that exists."""
     def drain(self) -> tuple[bytes, bytes]:
         """The rows in order of arrival, and for each a `Placement` of `native/body.h`."""
     def pack(

@@ -126,6 +126,12 @@ class Router:
                 return events, rejected
             body = _mended(body, flawed)
 
+    def lend(self) -> object:
+        """For native code that adds bodies by `native/lines.h`. Until it drops the result, the other methods raise."""
+        if (types := self._added_types()) is not self._admitted:
+            self._admit(types)
+        return self._router.lend()
+
     def _admit(self, types: Sequence[str]) -> None:
         """Rows that wait to be drained have their types' numbers already, so the list only grows."""
         added = [*dict.fromkeys([*self._added, *types])]

@@ -59,7 +59,7 @@ class Connection(Input):
     connection is then their `Exchange` or `Waiter`, for one at a time. Any other input comes back to `on_input`.
     """
 
-    __slots__ = ("form", "head")
+    __slots__ = ("head",)
     head: Head
     is_pipelined = False
 

@@ -16,12 +16,14 @@ import sys
 import termios
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import accumulate, takewhile
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from kestrel import limits, metrics
 from kestrel.http import _sockets, frames
 from kestrel.http.arrivals import Arrivals
+from kestrel.http.beside import LEAST_SOCKETS, Beside, SpareCores
 from kestrel.http.messages import Response
 from kestrel.http.tls import Session
 from kestrel.http.wire import Wire
@@ -33,6 +35,8 @@ _NAMED = b"\0kestrel "
 _ENCRYPTED_BYTES = 256 * limits.KIB
 """At once. Longer output is encrypted as the client takes it."""
 _EVENTS = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
+_READ_COST_BYTES = 2 * limits.KIB
+"""What a read takes of a pass's `most_bytes`, besides its size."""
 _JOINED_BYTES = 64 * limits.KIB
 _FLUSHED_BYTES = 4 * limits.MIB
 """In one iteration of the loop, however fast the client reads."""
@@ -209,6 +213,7 @@ class Socket(_sockets.Socket):
 
     def release(self) -> None:
         """As `close`, but the socket and its session stay open for whoever has taken them."""
+        self.reclaim()
         self.read_with(None)
         self._drop_unsent()
         self.descriptor, self.unsettled, self.tls = -1, True, None
@@ -276,6 +281,21 @@ class Socket(_sockets.Socket):
         raise NotImplementedError
 
 
+class Decoding(NamedTuple):
+    """Has a pass decode the bodies that are valid NDJSON while they are in the processor's cache, and drop them."""
+
+    router: Any
+    """A `Router` of `counting/decode.py`."""
+    zipped: object
+    """Sockets of this `form` are left out."""
+    room: int
+    """It decodes no further body once the sizes, with a fixed cost for each, have reached this."""
+    exchanges: list[Any]
+    counts: list[int]
+    sizes: list[int]
+    """The pass appends each such request to these, with its number of events and of bytes."""
+
+
 class Poller:
     """Sockets that are read together."""
 
@@ -287,13 +307,13 @@ class Poller:
         """Readable while any socket has input."""
         return self.poller.fileno()
 
-    def deliver(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int) -> bool:
+    def deliver(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int, *decoding: Any) -> bool:
         """Appends the requests that match a template, and gives any other input to its socket's `on_input`.
 
         Returns whether it stopped early, at about `most_bytes`.
         """
         others: list[tuple[Socket, bytes | None]] = []
-        more = _sockets.read_requests(self.fileno(), self.sockets, most_bytes, exchanges, bodies, others)
+        more = _sockets.read_requests(self.fileno(), self.sockets, most_bytes, exchanges, bodies, others, *decoding)
         self._hand_out(others)
         return more
 
@@ -320,14 +340,60 @@ class SocketBatch(Poller):
 
     def __init__(self, server: Host) -> None:
         super().__init__()
-        self._server = server
+        self._server, self._cores = server, SpareCores()
+        self._reading, self._answering = Beside[Any](), Beside[tuple[int, bytes | None]]()
+        self._recent_reads, self._mean_cost = 0, float(_READ_COST_BYTES)
 
-    def read(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int) -> bool:
+    def close(self) -> None:
+        self._reading.close()
+        self._answering.close()
+        super().close()
+
+    def read(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int, *decoding: Any) -> bool:
         """As `deliver`, and the parser then gets its turn."""
         self._server.enforce_expiry()
-        more = self.deliver(exchanges, bodies, most_bytes)
+        more = self.deliver(exchanges, bodies, most_bytes, *decoding)
         self._server.arrivals.serve()
         return more
+
+    @property
+    def is_reading(self) -> bool:
+        return self._reading.is_running
+
+    def read_then(
+        self,
+        exchanges: list[Any],
+        bodies: list[bytes],
+        most_bytes: int,
+        decoding: Decoding,
+        then: Callable[[bool], None],
+    ) -> None:
+        """As `read`, whose result `then` gets. With cores to spare that is later, and it `is_reading` until then."""
+
+        def end(more: bool) -> None:
+            reads = len(exchanges) + len(decoding.sizes)
+            self._recent_reads = max(reads, self._recent_reads // 2)
+            if reads:
+                self._mean_cost = _READ_COST_BYTES + (sum(map(len, bodies)) + sum(decoding.sizes)) / reads
+            then(more)
+
+        def end_beside(unread: list[Any]) -> None:
+            for connection in unread:
+                connection.settle()
+            self._hand_out(others)
+            self._server.arrivals.serve()
+            end(more or bool(unread))
+
+        if self._recent_reads < LEAST_SOCKETS or not self._cores.would_help() or (wake := self._reading.offer()) < 0:
+            end(self.read(exchanges, bodies, most_bytes, *decoding))
+            return
+        self._server.enforce_expiry()
+        others: list[tuple[Socket, bytes | None]] = []
+        lists, most_sockets = (exchanges, bodies, others), int(most_bytes / self._mean_cost)
+        running, more = _sockets.read_beside(
+            self.fileno(), self.sockets, most_bytes, *lists, *decoding, wake, most_sockets
+        )
+        self._reading.follow(running, end_beside)
 
     def read_polls(self, find: Callable[[bytes], Callable[[Any], None] | None], most_bytes: int) -> int:
         """Starts the polls that have arrived. Returns how many sockets it read."""
@@ -346,19 +412,32 @@ class SocketBatch(Poller):
 
     def respond_ok(self, exchanges: list[Any], bodies: list[bytes]) -> None:
         """Answers each with status 200 and this JSON. The exchanges need not be sockets."""
-        _write(exchanges, list(map(self._server.wire.ok, bodies)), lambda index: Response(bodies[index]))
+        self._write(exchanges, list(map(self._server.wire.ok, bodies)), lambda index: Response(bodies[index]))
 
     def respond(self, exchanges: list[Any], responses: list[Response]) -> None:
         """For short responses, many of which are the same object."""
         distinct = {id(response): response for response in responses}
         written = {key: self._server.wire.whole(response, True, False, False) for key, response in distinct.items()}
-        _write(exchanges, [written[id(response)] for response in responses], responses.__getitem__)
+        self._write(exchanges, [written[id(response)] for response in responses], responses.__getitem__)
+
+    def _write(self, exchanges: list[Any], answers: list[bytes], response_at: Callable[[int], Response]) -> None:
+        write_rest = partial(_write_rest, exchanges, response_at)
+        is_worthwhile = len(exchanges) >= LEAST_SOCKETS and not self.poller.closed and self._cores.would_help()
+        if is_worthwhile and (wake := self._answering.offer()) >= 0:
+            running, untried = _sockets.write_beside(exchanges, answers, math.inf, wake)
+            self._answering.follow(running, write_rest)
+            write_rest(untried)
+        else:
+            write_rest(_sockets.write_answers(exchanges, answers))
 
 
-def _write(exchanges: list[Any], answers: list[bytes], response_at: Callable[[int], Response]) -> None:
-    for index, rest in _sockets.write_answers(exchanges, answers):
+def _write_rest(
+    exchanges: list[Any], response_at: Callable[[int], Response], unsent: list[tuple[int, bytes | None]]
+) -> None:
+    for index, rest in unsent:
         if rest is None:
             exchanges[index].respond(response_at(index))
         else:
-            exchanges[index].keep_rest(rest)
+            if rest:
+                exchanges[index].keep_rest(rest)
             exchanges[index].settle()

@@ -1,18 +1,25 @@
 """One client's TLS session. OpenSSL works on memory here, so the caller reads and writes the socket as for plain HTTP.
 
-A request then takes one system call each way. See `journal/tls-in-the-node.md`.
+A request then takes one system call each way. After the handshake, native code calls the same OpenSSL directly, which
+needs no interpreter. See `journal/tls-in-the-node.md` and `journal/requests-without-python.md`.
 """
 
+import _ssl
 import contextlib
+import os
 import socket
 import ssl
 import threading
+from functools import partial
 
 from kestrel import limits
+from kestrel.http import _sockets
 
 _CONTENT_BYTES = 160 * limits.KIB
 """Room for the longest read, and for the record that an earlier read began."""
 _MOST_UNSENT_BYTES = 16 * limits.KIB
+IS_NATIVE = _sockets.find_openssl(os.fsencode(_ssl.__file__) if hasattr(_ssl, "__file__") else None)
+"""False if Python was built with an OpenSSL whose functions it hides. Records then pass through `ssl`."""
 
 
 def prepare(context: ssl.SSLContext) -> None:
@@ -34,15 +41,15 @@ class _Buffers(threading.local):
 _buffers = _Buffers()
 
 
-class Session:
-    """For use only in the thread that made it."""
+class Session(_sockets.Records):
+    """Its methods are only for the thread that made it."""
 
-    __slots__ = ("_content", "_incoming", "_outgoing", "_raw", "_tls", "_unread", "_unsent", "is_over")
+    __slots__ = ("_content", "_incoming", "_is_attached", "_outgoing", "_raw", "_tls", "_unread", "_unsent")
 
     def __init__(self, context: ssl.SSLContext, raw: socket.socket) -> None:
         self._incoming, self._outgoing, self._content = _buffers.all
-        self._tls, self._raw = context.wrap_bio(self._incoming, self._outgoing, server_side=True), raw
-        self.is_over = False
+        self._tls = self.wrap(partial(context.wrap_bio, self._incoming, self._outgoing, server_side=True))
+        self._raw, self.descriptor, self._is_attached = raw, raw.fileno(), False
         self._unread = b""
         """Records that came behind the handshake."""
         self._unsent = b""
@@ -56,17 +63,19 @@ class Session:
         except ssl.SSLWantReadError:
             return self._outgoing.read(), False
         else:
+            self._is_attached = IS_NATIVE and self.attach()
             return self._outgoing.read(), True
         finally:
             self._unread, self._unsent = self._incoming.read(), self._outgoing.read()
 
     def decrypt(self, received: bytes) -> bytes:
-        """The content of the records that are now whole, which may be none. Raises `OSError` for a bad one."""
+        """The content of the records that are now whole. Takes 128 KiB at most, and raises `OSError` for a bad one."""
         received, self._unread = self._unread + received, b""
-        return bytes(self.decrypt_briefly(received))
+        if (content := self.open(received) if self._is_attached else self._decrypt_in_python(received)) is None:
+            raise ssl.SSLError("the client has sent a bad record")
+        return content
 
-    def decrypt_briefly(self, received: bytes | memoryview) -> memoryview:
-        """As `decrypt`, for at most 128 KiB after the first call of that. The next session overwrites the result."""
+    def _decrypt_in_python(self, received: bytes) -> bytes:
         incoming, content, size = self._incoming, self._content, 0
         try:
             incoming.write(received)
@@ -84,9 +93,11 @@ class Session:
                 self._unsent += self._outgoing.read()
                 if len(self._unsent) > _MOST_UNSENT_BYTES:
                     raise ssl.SSLError("the client keeps sending records that are no request")
-        return content[:size]
+        return bytes(content[:size])
 
     def encrypt(self, content: bytes | memoryview) -> bytes:
+        if self._is_attached:
+            return self.seal(content)
         try:
             while (count := self._tls.write(content)) < len(content):
                 content = memoryview(content)[count:]
@@ -106,6 +117,6 @@ class Session:
         except ssl.SSLError:  # It would go on to wait for the client's alert.
             pass
         finally:
-            records, self._unsent = self._unsent + self._outgoing.read(), b""
+            records, self._unsent = self._unsent + self._outgoing.read() + self.seal(b""), b""
         with contextlib.suppress(OSError):
             self._raw.send(records, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)

@@ -17,7 +17,7 @@ from kestrel.errors import Conflict, KestrelError
 from kestrel.http.api import Exchange, Upload
 from kestrel.http.head import SMALL_BYTES
 from kestrel.http.messages import Caller, Request, problem
-from kestrel.http.sockets import SocketBatch
+from kestrel.http.sockets import Decoding, SocketBatch
 from kestrel.http.unzip import unzip_small
 from kestrel.ingest import bodies
 from kestrel.ingest.admission import REQUEST_WORK, Admission
@@ -235,29 +235,40 @@ class Ingest:
             self._next_turn.cancel()
         if (at_once or self._next_turn is None) and not self._stopped:
             wait_s = 0.0 if at_once else self._linger.wait_s(time.time())
-            self._next_turn = asyncio.get_running_loop().call_later(wait_s, self._turn)
+            self._next_turn = asyncio.get_running_loop().call_later(wait_s, self._read)
             self._due_at = self._clock() + wait_s
             if wait_s:
                 self._watch(False)
 
-    def _turn(self) -> None:
-        if self._stopped:  # Reading may have planned a turn that `_next_turn` no longer names.
+    def _read(self) -> None:
+        """While nothing waits and no order matters, the native pass decodes valid lines itself, as far as they fit."""
+        if self._stopped or self.batch.is_reading:  # Reading may have planned a turn that `_next_turn` no longer names.
             return
+        is_usual = not (self._admission.has_waiting or self.dispatcher.allowances(self._clock()))
+        direct = Decoding(self._router, Form.ZIPPED, int(self._window.room) if is_usual else 0, [], [], [])
+        self.batch.read_then(*self._arrived, MOST_IN_A_TURN, direct, partial(self._turn, direct))
+        if self.batch.is_reading:
+            self._watch(False)
+
+    def _turn(self, direct: Decoding, more: bool) -> None:
         exchanges, arrived = self._arrived
-        more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
+        direct_work, taken = sum(direct.sizes) + REQUEST_WORK * len(direct.sizes), direct.exchanges
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
         is_dear |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
         is_dear &= not (self.bulk.has_waiting or self.bulk.is_overloaded(now))  # That load is not the live senders'.
         if self._has_seen_wait:
             exchanges = list(map(with_deadline, exchanges, arrived))
+            taken = [with_deadline(exchange, b"") for exchange in taken]  # `start_group` replaces their refusal.
+        self._decoded = [*taken], direct.counts, {}
         self._review(now)
         self._is_shedding = self._overload.level is Level.EVENTS and self._admission.has_waiting
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
-        room, level, slack_s = self._window.room, self._overload.level, self._overload.slack_s
+        room, level, slack_s = self._window.room - direct_work, self._overload.level, self._overload.slack_s
         work, refused = self._admission.turn(arrivals, room, level, bool(allowances), now, slack_s)
+        work, exchanges = direct_work + work, taken + exchanges
         bulk_work, places = self._decode_freed()  # Last, since a partition that is short of credit takes the first.
-        offered = bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
+        offered = direct_work + bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         if len(self._awaited_by) <= FEW_LEADERS and not self._is_shedding:
             unanswered = len(exchanges) + sum(len(group.exchanges) for group in self._inflight)
             self._linger.note_unanswered(unanswered, self._connections(), now)
@@ -284,7 +295,7 @@ class Ingest:
             self.on_backlog()
         more |= bool(self._freed)
         is_behind = more or (has_waiting and (work >= MOST_IN_A_TURN or self._clock() > now + period_s) and work > 0)
-        if is_behind or period_s >= _REVIEW_S or (period_s and arrived):
+        if is_behind or period_s >= _REVIEW_S or (period_s and exchanges):
             self._plan_turn(at_once=is_behind)
         else:
             self._watch(True)

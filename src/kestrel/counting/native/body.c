@@ -25,7 +25,7 @@ static bool note_rejection(Body *body, uint32_t index, const char *reason) {
 static bool record(Body *body, Outcome outcome, size_t offset) {
     Intake *intake = body->intake;
     uint32_t index = body->events++;
-    if (outcome == EVENT_FAILED) return false;
+    if (outcome == EVENT_FAILED || (outcome == EVENT_REJECTED && body->only_if_valid)) return false;
     if (index == (uint32_t)intake->max_events)
         return refuse(body, "the body has more than %d events; split it", intake->max_events);
     if (outcome == EVENT_REJECTED) {

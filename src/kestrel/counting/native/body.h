@@ -26,6 +26,7 @@ typedef struct {
     Intake *intake;
     Buffer rejections, reasons;
     uint32_t events;
+    bool only_if_valid;
     /* Why the body as a whole can't be read. */
     char problem[256];
 } Body;

@@ -1,6 +1,7 @@
 /* Collects the events of many bodies, as rows with their partitions. */
 #include "batch.h"
 #include "body.h"
+#include "lines.h"
 #include "module.h"
 #include "row.h"
 #include "views.h"
@@ -15,6 +16,7 @@
 typedef struct {
     PyObject_HEAD
     Intake intake;
+    LineDecoder lent;
     bool busy;
 } Router;
 
@@ -53,6 +55,24 @@ static PyObject *router_add(Router *self, PyObject *args) {
     buffer_free(&body.rejections);
     buffer_free(&body.reasons);
     return result;
+}
+
+static uint32_t add_valid_lines(void *router, Slice text) {
+    Body body = {.intake = &((Router *)router)->intake, .only_if_valid = true};
+    bool read = text.size && *text.at == '{' && read_body(&body, text, false);
+    buffer_free(&body.intake->decoder.flawed);
+    return read ? body.events : 0;
+}
+
+static void take_back(PyObject *capsule) {
+    Router *self = ((LineDecoder *)PyCapsule_GetPointer(capsule, LINE_DECODER))->router;
+    self->busy = false, Py_DECREF(self);
+}
+
+static PyObject *router_lend(Router *self, PyObject *unused) {
+    PyObject *capsule = check_idle(self->busy) ? PyCapsule_New(&self->lent, LINE_DECODER, take_back) : NULL;
+    if (capsule) self->lent = (LineDecoder){Py_NewRef(self), add_valid_lines}, self->busy = true;
+    return capsule;
 }
 
 static void empty(Intake *intake) {
@@ -219,7 +239,7 @@ static void router_dealloc(Router *self) {
 }
 
 DEFINE_TYPE(Router, router_new, router_dealloc, METHOD("add", router_add, METH_VARARGS),
-            METHOD("admit", router_admit, METH_O),
+            METHOD("admit", router_admit, METH_O), METHOD("lend", router_lend, METH_NOARGS),
             METHOD("drain", router_drain, METH_NOARGS), METHOD("pack", router_pack, METH_VARARGS));
 
 PyObject *count_lines(PyObject *module, PyObject *body) {
