@@ -154,7 +154,7 @@ def test_a_replica_that_returns_after_trust_disks_gives_up_the_lost_records(star
 
     def save(name):
         def accepted():
-            reply = cluster.send([event(name, "a1", time=minute)])
+            reply = cluster.send([event(name, "a1", campaign=name, time=minute)])
             return reply.status == 202 and reply.json()["receipt"]
 
         receipt = wait_until(accepted, "the event to be accepted")
@@ -163,7 +163,7 @@ def test_a_replica_that_returns_after_trust_disks_gives_up_the_lost_records(star
 
     def counted():
         reply = cluster.get("/v1/counts", {"advertiser": "a1", "from": minute, "to": minute + 60_000})
-        return reply.status == 200 and sum(c["impressions"] for c in reply.json()["windows"][0]["campaigns"].values())
+        return reply.status == 200 and {n: c["impressions"] for n, c in reply.json()["windows"][0]["campaigns"].items()}
 
     save("kept")
     settles(cluster)
@@ -184,4 +184,6 @@ def test_a_replica_that_returns_after_trust_disks_gives_up_the_lost_records(star
     succeeds(cluster, "drain", "n1")
     wait_until(lambda: cluster.leader(0) == "n2", "the returned replica to lead")
     save("last")
-    assert wait_until(counted) == 3
+    rest = {"kept": 1, "later": 1, "last": 1}
+    # A node sends again what it still has of a stripe that has ended, unless it had archived that.
+    assert wait_until(counted) in ([rest, rest | {"lost": 1}] if stripes else [rest])
