@@ -99,3 +99,16 @@ def test_the_relay_raises_an_age_that_has_lapsed_there(pair, monkeypatch, waited
     pair.web.do(lambda: left.extend(broadcast.send_each(feeds, [chunk_of(body)], *times)))
     check(body, client.read_chunk(), waited_ms)
     assert not left
+
+
+@pytest.mark.parametrize(("left_s", "deadlines"), [(3, [2]), (1, [1]), (0.25, [])])
+def test_the_relays_pass_takes_old_messages_too_and_ends_when_they_turn_stale(pair, monkeypatch, left_s, deadlines):
+    def write_answers(links, contents, deadline, real=relay.write_answers):
+        seen.extend(deadline - STAMPED_AT for _ in links)
+        return real(links, contents, deadline)
+
+    ([client], [feed]), seen = open_feeds(pair, 1), []
+    monkeypatch.setattr(relay, "uptime", lambda: STAMPED_AT)
+    monkeypatch.setattr(relay, "write_answers", write_answers)
+    pair.web.do(lambda: feed.send(b"old", fresh_until=STAMPED_AT + left_s))
+    assert (client.read_chunk(), seen) == (b"old", deadlines)

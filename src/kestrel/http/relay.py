@@ -24,8 +24,11 @@ from kestrel.overload import TARGET_S
 from kestrel.times import uptime
 
 _READ_BYTES = 256 * limits.KIB
-_BATCH_S = 2.0
-"""Messages that stay true for this long are written in one native pass, which sends none after that time."""
+_SHORTEST_BATCH_S, _BATCH_S = 0.5, 2.0
+"""The least and the most time for one native pass of writes. It sends nothing once any of its messages is stale.
+
+A message with less time left is written by itself. Under overload all are old, so the least must be short.
+"""
 
 Resume = Callable[[socket.socket, bytes, Delay, Session | None], None]
 """Takes a connection back, with its unanswered input and how that has been held up."""
@@ -252,14 +255,16 @@ class Relay:
             return False
         links = [self._links.get(message.name) for message in messages]
         roomy, together, contents = with_room([*filter(None, links)]), list[_ClientEnd](), list[bytes]()
-        sent_at, deadline = uptime() + TARGET_S, uptime() + _BATCH_S
+        sent_at, soonest, deadline = (now := uptime()) + TARGET_S, now + _SHORTEST_BATCH_S, now + _BATCH_S
         for link, message in zip(links, messages, strict=True):
             if link is None or (message.after_bytes != link.merged_bytes and not link.other.is_next(message)):
                 continue
-            if link.unsent_bytes or link.unsettled or link.descriptor not in roomy or message.fresh_until < deadline:
+            if link.unsent_bytes or link.unsettled or link.descriptor not in roomy or message.fresh_until < soonest:
                 link.other.pass_on(message.frame())
                 continue
             together.append(link)
+            if message.fresh_until < deadline:
+                deadline = message.fresh_until
             is_good = sent_at < message.good_until
             contents.append(message.content if is_good else frames.as_of(sent_at, message.content, message.fresh_until))
         for index, rest in write_answers(together, contents, deadline):
