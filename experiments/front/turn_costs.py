@@ -26,7 +26,7 @@ from kestrel.counting.decode import Router
 from kestrel.http import _sockets
 from kestrel.http.tls import Session
 
-SENDERS, TURN, TURNS = 1000, 200, 200
+SENDERS, TURN, TURNS = 1000, 200, 80
 BEFORE, AFTER, ANSWER = b"h" * 300, b"\r\n\r\n", b"a" * 450
 parser = argparse.ArgumentParser()
 parser.add_argument("--events", type=int, default=33)

@@ -411,7 +411,7 @@ class Connection(Input):
                 self._body.writelines(self._pieces)
             body = self._body.getvalue() or b"".join(self._pieces)
             keep_alive = self._welcome and self._parser.should_keep_alive()
-            if head.endpoint.access is Access.INGEST:
+            if head.endpoint.access is Access.INGEST and head.request.method == "POST":
                 self._reads_to_stay = READS_BEFORE_MOVING
             if len(body) > head.endpoint.body_bytes:
                 self._fail(head.too_large())

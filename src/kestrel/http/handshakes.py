@@ -6,6 +6,7 @@ up live events and heartbeats. See `journal/tls-in-the-node.md`.
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 import time
@@ -82,7 +83,7 @@ class Handshakes:
         self._key_exchange, self._adopt, self._is_overloaded = KeyExchange(context), adopt, is_overloaded
         for each in self._key_exchange.costs_s:
             prepare(each)
-        self._crowded_until = 0.0
+        self._crowded_until, self._begun_at = 0.0, deque([-math.inf], _CROWD)
         self._all: set[_Handshake] = set()
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
@@ -168,12 +169,19 @@ class Handshakes:
             handshake.is_light = self._is_lights_turn
             self._advance(handshake)
 
+    def _is_crowded(self, now: float) -> bool:
+        """Call it for each new handshake. A crowd may wait together, or come within a second, as senders that move do.
+
+        It outlasts the queue, or dear handshakes would fill the time that was freed.
+        """
+        if len(self._new) > _CROWD or now < self._begun_at[0] + 1:
+            self._crowded_until = now + _CROWDED_S
+        self._begun_at.append(now)
+        return now < self._crowded_until or self._is_overloaded()
+
     def _advance(self, handshake: _Handshake) -> None:
         client, loop = handshake.client, asyncio.get_running_loop()
-        if len(self._new) > _CROWD:  # It outlasts the queue, or dear handshakes would fill the time that was freed.
-            self._crowded_until = time.monotonic() + _CROWDED_S
-        is_crowded = time.monotonic() < self._crowded_until or self._is_overloaded()
-        context = handshake.context = handshake.context or self._key_exchange.choose(is_crowded)
+        context = handshake.context = handshake.context or self._key_exchange.choose(self._is_crowded(time.monotonic()))
         session = handshake.session = handshake.session or Session(context, client)
         try:
             with contextlib.suppress(BlockingIOError):
