@@ -22,6 +22,7 @@ NODE_FAULTS = [
     *("roll-back", "flip-bits", "tear", "lose-file", "rot", "rolling-restart", "add-and-drain", "replace"),
     *("storm", "lose-machine", "long-pause", "kill-workers", "hang-worker", "hang-workers"),
     *("power-cut", "power-cut-two", "power-cut-and-kill", "crash-and-harm"),
+    *("slow", "slow-two", "slow-in-turn", "slow-and-kill"),
 ]
 ZONE_FAULTS = ["lose-zone"]
 ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill", "power-cut-with-etcd"]
@@ -158,6 +159,40 @@ class Faults:
         await self._linger()
         for each in processes:
             each.send(signal.SIGCONT)
+
+    async def _stutter(self, processes: Sequence[Process], seconds: float) -> None:
+        """Each loses half its time or more, in short slices, as on a host that withholds it."""
+        until, slice_s = now() + 1000 * seconds, self._draw.choice([0.005, 0.02, 0.1])
+
+        async def stutter(process: Process, draw: random.Random) -> None:
+            while now() < until:
+                process.send(signal.SIGSTOP)
+                try:
+                    await asyncio.sleep(slice_s * draw.uniform(1, 2))
+                finally:
+                    process.send(signal.SIGCONT)
+                await asyncio.sleep(slice_s)
+
+        await asyncio.gather(*(stutter(each, random.Random(self._draw.random())) for each in processes))
+
+    async def slow(self) -> None:
+        await self._stutter(self._nodes(1), 6)
+
+    async def slow_two(self) -> None:
+        await self._stutter(self._nodes(2), 6)
+
+    async def slow_in_turn(self) -> None:
+        """Logs are handed on, and back to nodes that are about to be slow again."""
+        for node in self._nodes(3) * 2:
+            await self._stutter([node], self._draw.uniform(1, 4))
+
+    async def slow_and_kill(self) -> None:
+        """One of its heirs dies, at about the time of the handover."""
+        (slow, heir), delay = self._nodes(2), self._draw.uniform(0.3, 1.5)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._stutter([slow], 6))
+            await asyncio.sleep(delay)
+            await self._down([heir])
 
     async def kill(self) -> None:
         await self._down(self._nodes(1))
