@@ -1,7 +1,9 @@
 import asyncio
+import time
 
 import pytest
 
+from kestrel.client.gateways import Gateways
 from kestrel.client.watchdog import Patience, Watchdog, find_better, rivals_of
 from tests.simulator.loop import VirtualLoop
 
@@ -107,3 +109,13 @@ def test_waits_for_a_missing_leader_buy_a_silent_gateway_no_time():
     for status in [429, 503] * 20:
         patience.note(2.5, status)
     assert patience.seconds == least
+
+
+def test_a_sender_uses_other_gateways_for_a_while_once_one_has_dismissed_it():
+    gateways = Gateways(["slow", "well", "proxy"])
+    for url, closes in ("slow", False), ("slow", True), ("well", False), ("proxy", True), ("proxy", True):
+        gateways.answered(url, time.monotonic(), closes=closes)
+    assert {gateways.choose() for _ in range(6)} == {"well", "proxy"}
+    for url in "well", "proxy":
+        gateways.failed(url, time.monotonic())
+    assert gateways.any_ready and gateways.choose() == "slow"

@@ -9,6 +9,8 @@ FIRST_REST_S = 1.0
 LONGEST_REST_S = 30.0
 LONGEST_ADVISED_REST_S = 600.0
 """A slow machine goes on advising its senders to leave, and each probe of it is a slow request."""
+DISMISSED_S = 10.0
+"""A gateway that is slow or busier than its peers closes some connections. Their senders use others for this long."""
 
 
 @dataclass
@@ -29,6 +31,8 @@ class Gateways:
         self.urls = list(self._health)
         self._turn = random.randrange(len(urls))
         self._preferred: str | None = None
+        self._kept_alive: set[str] = set()
+        self._dismissed_until = dict.fromkeys(urls, 0.0)
         self.ever_answered = False
 
     def __len__(self) -> int:
@@ -40,7 +44,7 @@ class Gateways:
             return preferred
         now = time.monotonic()
         ready = [url for url, health in self._health.items() if health.resting_until <= now]
-        if ready:
+        if ready := [url for url in ready if self._dismissed_until[url] <= now] or ready:
             self._turn += 1
             url = ready[self._turn % len(ready)]
         else:
@@ -55,9 +59,14 @@ class Gateways:
         now = time.monotonic()
         return any(health.resting_until <= now for health in self._health.values())
 
-    def answered(self, url: str, sent_at: float, avoid: bool = False) -> None:
-        """With `avoid`, the gateway said that others are better."""
+    def answered(self, url: str, sent_at: float, avoid: bool = False, closes: bool = False) -> None:
+        """With `avoid`, the gateway said that others are better. With `closes`, it ended the connection."""
         self.ever_answered = True
+        if not closes:
+            self._kept_alive.add(url)
+        elif url in self._kept_alive:  # A proxy that ends every connection means nothing by it.
+            self._kept_alive.remove(url)
+            self._dismissed_until[url] = time.monotonic() + DISMISSED_S
         if avoid:
             self.failed(url, sent_at, LONGEST_ADVISED_REST_S)
         elif sent_at >= self._health[url].failed_at:

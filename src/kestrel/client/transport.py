@@ -237,7 +237,8 @@ class Transport:
                 self._patience.note(took_s, 200 if is_sound else response.status)
                 if response.status not in (429, 503):
                     self._failing_since, self._answered_at = math.inf, time.time()
-                self.gateways.answered(gateway, began, avoid=AVOID_HEADER in response.headers)
+                closes = response.status < 300 and response.headers.get("Connection") == "close"
+                self.gateways.answered(gateway, began, AVOID_HEADER in response.headers, closes)
                 yield gateway, response
         except aiohttp.ClientConnectorCertificateError as error:
             self.gateways.failed(gateway, began)
