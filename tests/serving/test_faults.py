@@ -5,9 +5,11 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from tests.cluster import Cluster, event, wait_until
+from tests.control.test_full_disks import NEARLY_FULL
 from tests.serving.reading import MINUTE, Stream, impressions, ok, save, this_minute
 
 
@@ -101,17 +103,27 @@ def test_readers_hop_between_gateways_through_cutovers_amendments_and_a_replay(
 
 
 def test_with_two_nodes_paused_cursor_reads_are_answered_and_marked_stale(
-    start_cluster: Callable[..., Cluster],
+    start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster("--partitions", "1")
     now = this_minute()
     query = {"advertiser": "a1", "from": now - 30 * MINUTE, "to": now + MINUTE}
     save(cluster, [event("old", time=now - 30 * MINUTE), event("new", time=now)])
     cursor = ok(cluster.get("/v1/counts", query))["cursor"]
-    for role in ("follower", "standby", "leader"):
+
+    def replica(role: str) -> int:
+        def named() -> list[str]:
+            return [each["node"] for each in cluster.status()["partitions"][0]["replicas"] if each["state"] == role]
+
+        return cluster.index(wait_until(named, f"a {role}")[0])
+
+    for role in ("standby", "leader", "follower"):
         cluster.wait_healthy()
-        replicas = wait_until(lambda: cluster.status()["partitions"][0]["replicas"])
-        survivor = cluster.index(next((r["node"] for r in replicas if r["state"] == role), replicas[0]["node"]))
+        if role == "follower":  # A replica stays without a fold only if it is out of room.
+            (tmp_path / "sitecustomize.py").write_text(NEARLY_FULL)
+            cluster.restart(replica("standby"), env={"PYTHONPATH": str(tmp_path)})
+            wait_until(lambda: any(0 < each["disk_free_bytes"] <= 200 << 20 for each in cluster.status()["nodes"]))
+        survivor = replica(role)
         others = [node for node in range(3) if node != survivor]
         with Stream(cluster, survivor, advertiser="a1") as running:
             # Later ticks tell every replica that the cursor's position is committed.
