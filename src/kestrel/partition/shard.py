@@ -22,6 +22,7 @@ from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
 from kestrel.fastpath.state import State
+from kestrel.log.candidate import Phase
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import Doubt
@@ -51,6 +52,8 @@ APPLY_SLICE_S = 0.01
 STANDBY_LAG_S, STANDBY_LAG_BYTES = 0.25, 2 << 20
 """A standby lets this much log gather, since entries folded in a row find the caches warm. It has caught up before a
 silent leader's takeover can begin. See `journal/cold-folds.md`."""
+EARLY_S = 0.5
+"""A leader that is about to serve holds events this long. Sent back, they would wait for the gateway's next try."""
 ONE_FOLLOWER_S = 0.005
 """A check of leadership that one follower has not answered by then goes to the others too."""
 CHECKPOINT_BYTES_PER_S = 256 << 10
@@ -81,6 +84,8 @@ class Shard(ABC):
         self._brief()
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
+        self._early: list[Submission] = []
+        """Events that have reached it just before it serves."""
         self.observers: list[Callable[[Record], None]] = []
         self.stepping = asyncio.Lock()
         """Held by each step of the slow path. Holding it keeps `timeline.archived` still."""
@@ -171,6 +176,27 @@ class Shard(ABC):
         )
 
     def submit(self, submission: Submission) -> None:
+        if self._early or self._is_about_to_serve():
+            self._early.append(submission)
+        else:
+            self._submit(submission)
+
+    def _is_about_to_serve(self) -> bool:
+        """Gateways may learn of a new term before its leader does."""
+        if self._serving or not self.fold:
+            return False
+        leader, candidate = self.replica.leader, self.replica.candidate
+        return not leader.stalled if leader else bool(candidate and candidate.phase is Phase.SWAP)
+
+    def _submit_early(self) -> None:
+        early, self._early = self._early, []
+        for submission in early:
+            self._submit(submission)
+        if early and self.intake.queued:
+            self.write_queued(self.node.now())
+            self.node.replication.wake(self, wholly=False)
+
+    def _submit(self, submission: Submission) -> None:
         if not self.leading:
             self.intake.answer(submission, Result("not_leader"))
         elif self.node.closed:
@@ -276,6 +302,7 @@ class Shard(ABC):
         leader, replica.has_defect = replica.leader, now.monotonic < self._defect[1]
         if leader and not self._serving and not leader.stalled and self._may_serve():
             self._serve(leader, now)
+            self._review_early(now)
         if (senders := replica.watch.senders) and not self._hears_all_senders():
             senders.miss(now)
         if self._checks and leader:
@@ -289,6 +316,7 @@ class Shard(ABC):
         self.replica.end()
         self._stop_serving()
         self._stop_folding()
+        self._submit_early()
 
     @abstractmethod
     def _read_checkpoint(self) -> State: ...
@@ -318,6 +346,11 @@ class Shard(ABC):
             self.replica.level = self.node.view.level
         self.replica.poll(now)
         self.seen_synced = self.log.synced
+        self._review_early(now)
+
+    def _review_early(self, now: Now) -> None:
+        if self._early and (now.monotonic > self._early[0].arrived + EARLY_S or not self._is_about_to_serve()):
+            self._submit_early()
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:

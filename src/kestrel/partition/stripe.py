@@ -27,9 +27,6 @@ from kestrel.timeline.stripes import Barrier, home_of
 
 logger = logging.getLogger(__name__)
 
-EARLY_S = 0.5
-"""A stripe that is about to open holds events this long before it sends them back, or gateways would flood it."""
-
 
 @dataclass
 class FailingSince:
@@ -48,30 +45,13 @@ class StripeShard(Shard):
         self.failing_since = FailingSince()
         self._adopting: Barrier | None = None
         """The last barrier that this leader has written. It may not be committed yet."""
-        self._early: list[Submission] = []
-        """Events that have reached it before it opened."""
 
-    def submit(self, submission: Submission) -> None:
-        if self._early or self._is_about_to_open():
-            self._early.append(submission)
-        else:
-            self._submit(submission)
-
-    def close(self) -> None:
-        super().close()
-        self._submit_early()
+    def _is_about_to_serve(self) -> bool:
+        return self._is_about_to_open() or super()._is_about_to_serve()
 
     def _is_about_to_open(self) -> bool:
         """Whether it leads, and has yet to hear from its home for the first time."""
         return not (self.clock.heard or self.log.last_time) and bool(self.replica.leader)
-
-    def _submit_early(self) -> None:
-        early, self._early = self._early, []
-        for submission in early:
-            self._submit(submission)
-        if self.intake.queued:
-            self.write_queued(self.node.now())
-            self.node.replication.wake(self, wholly=False)
 
     def _submit(self, submission: Submission) -> None:
         if self._is_about_to_open():
@@ -79,7 +59,7 @@ class StripeShard(Shard):
         elif self.leading and not self.state.following.accepting:
             self.intake.answer(submission, Result("refused", reason=MOVED))
         else:
-            super().submit(submission)
+            super()._submit(submission)
 
     def _join(self, route: Route, now: Now) -> Replica:
         if route.term == 1:  # A resize waits, and there is no leader to listen for.
@@ -87,11 +67,6 @@ class StripeShard(Shard):
         replica = super()._join(route, now)
         replica.watch = self.clock = HomeClock(self.node.now())
         return replica
-
-    def _poll_replica(self, now: Now) -> None:
-        super()._poll_replica(now)
-        if self._early and (now.monotonic > self._early[0].arrived + EARLY_S or not self._is_about_to_open()):
-            self._submit_early()
 
     def _read_checkpoint(self) -> StripeState:
         cluster = self.node.view.cluster
