@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import multiprocessing.forkserver
 import os
 import random
 import re
@@ -39,6 +40,8 @@ _STATUS_EVERY_S = 0.5
 _LOG_LINE = re.compile(r"(\d{4}-\S+Z) (\S+) \w+ \S+: (.*)")
 _TAKEOVER = re.compile(r"\D*(\d+): partition (\d+): leading term \d+( for slow)?.*ms: (.*)")
 _PACE = re.compile(r"^kestrel_event_loop_(?:busy_ratio|lost_ratio|wait_seconds) (\S+)", re.MULTILINE)
+_CONNECTIONS = re.compile(r"^kestrel_http_(?:connections|streams) (\S+)", re.MULTILINE)
+_OVERLOAD = re.compile(r"^kestrel_overload_level (\S+)", re.MULTILINE)
 _STAGE = re.compile(r'^kestrel_ingest_wait_seconds_(sum|count){stage="(\w+)"} (\S+)', re.MULTILINE)
 
 Trace = list[tuple[float, str]]
@@ -86,11 +89,11 @@ async def follow_leaders(cluster: LocalCluster, start: float, end: float, change
 
 
 async def sample_loops(cluster: LocalCluster, start: float, args: argparse.Namespace, paces: list[str]) -> None:
-    """In the middle of each spell."""
+    """Late in each spell."""
     totals = dict[tuple[str, str], float]()
     async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
         for number in range(int(args.seconds // args.spell)):
-            await sleep_until(start + (number + 0.5) * args.spell)
+            await sleep_until(start + (number + 0.7) * args.spell)
             found, totals = [], defaultdict(float)
             for url in cluster.access().gateways:
                 with suppress(aiohttp.ClientError, TimeoutError, ValueError):
@@ -99,7 +102,10 @@ async def sample_loops(cluster: LocalCluster, start: float, args: argparse.Names
                     for kind, stage, value in _STAGE.findall(text):
                         totals[kind, stage] += float(value)
                     busy, lost, wait_s = map(float, _PACE.findall(text))
-                    found.append(f"{100 * busy:.0f}/{100 * lost:.0f}/{1000 * wait_s:.0f}")
+                    connections, streams = map(float, _CONNECTIONS.findall(text))
+                    shed = "!" * int(float(_OVERLOAD.findall(text)[0]))
+                    pace = f"{100 * busy:.0f}/{100 * lost:.0f}/{1000 * wait_s:.0f}"
+                    found.append(f"{pace}/{connections - streams:.0f}{shed}")
             paces.append(" ".join(found))
         stages = [(stage, count) for (kind, stage), count in totals.items() if kind == "count" and count]
         means = (f"{stage} {1000 * totals['sum', stage] / count:.0f}" for stage, count in stages)
@@ -177,7 +183,7 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     lines = sorted(each for each in {*trace, *changes, *logged(folder)} if -1 <= each[0] - start <= args.seconds)
     for at, text in lines if args.trace else ():
         print(f"{at - start:7.3f}  {text}")
-    print("each loop's busy %, lost % and wait in ms:", *paces, sep="\n")
+    print("each loop's busy %, lost %, wait in ms and senders (! for each level of overload):", *paces, sep="\n")
     print("new leaders (* not for a slow one), with ms in each phase:", ", ".join(takeovers(lines, start)))
     print("freshness p99 by second, ms:", *(round(row["freshness_p99_ms"] or 0) for row in figures["by_second"]))
     about = {"leader_changes": len(changes), "host_withheld_s": round(withheld_s() - withheld)}
@@ -209,6 +215,7 @@ def main() -> int:
     args, bench_flags = parser.parse_known_args()
     multiprocessing.set_start_method("forkserver")
     multiprocessing.set_forkserver_preload(["benchmarks.slowing", "aiohttp", "kestrel.bench.cluster"])
+    multiprocessing.forkserver.ensure_running()  # Or the first spell would begin late.
     with tempfile.TemporaryDirectory(prefix="kestrel-noisy-") as folder:
         return run_loop(measure(args, bench_flags, Path(folder)))
 
