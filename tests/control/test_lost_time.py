@@ -3,7 +3,7 @@
 import pytest
 
 from kestrel.control.lost_time import PROBE_S, LoopMeter
-from kestrel.log.pace import ON_TRIAL_S, REMEMBERED_S, Pace, Pacing
+from kestrel.log.pace import LONGEST_REMEMBERED_S, ON_TRIAL_S, REMEMBERED_S, Pace, Pacing
 
 STEP_S = 0.0005
 SLOW, WELL = Pace(0.45, 0.35, 0.03), Pace(0.8, 0.02, 0.004)
@@ -58,6 +58,34 @@ def test_an_heir_must_be_clearly_better_with_the_log_added():
     assert not heirs(Pace(1.0, 0.02, 0.2), idle=Pace()), "the log is only hot"
     assert not heirs(Pace(0.05, 0.25, 0.001), idle=Pace()), "nothing waits"
     assert not heirs(Pace(0.4, 0.4, 0.02), crowded=Pace(0.1, 0.1)), "it would wait as much, if it worked as much"
+
+
+def test_a_bad_moment_moves_nothing_on_a_host_that_is_always_unsteady():
+    pacing, unsteady, bad = Pacing(), Pace(0.7, 0.12, 0.008), Pace(0.65, 0.3, 0.02)
+    for tick in range(400):
+        pacing.measure(unsteady, unsteady, 0.1, tick / 20)
+    assert heirs(bad, well=WELL)
+    for own, better in (bad, []), (Pace(0.45, 0.45, 0.03), ["well"]):
+        pacing.measure(own, own, 0.1, 20.0)
+        assert pacing.better({"well": WELL}) == better
+
+
+@pytest.mark.parametrize("runnable", [0.4, 1.0])
+def test_waits_for_a_core_count_as_much_once_work_has_left(runnable):
+    meter = LoopMeter(0.0, 0.0, 0.0, 0.0)
+    for probe in range(1, 250):
+        if meter.probe(now := probe * PROBE_S, PROBE_S, ran_s := now * runnable / 2):
+            meter.end_slot(ran_s, ran_s)
+    assert meter.recent.lost == pytest.approx(0.5)
+
+
+def test_each_relapse_is_remembered_for_twice_as_long():
+    pacing, now = Pacing(), 0.0
+    pacing.measure(SLOW, SLOW, 0.1, now)
+    for remembered_s in REMEMBERED_S, 2 * REMEMBERED_S, LONGEST_REMEMBERED_S, LONGEST_REMEMBERED_S:
+        pacing.gave_up(1.0, now)
+        now += remembered_s
+        assert pacing.failed_trial(now - 1) and not pacing.failed_trial(now)
 
 
 def test_only_a_replica_that_is_slow_just_after_taking_the_lead_is_remembered_to_be():

@@ -35,7 +35,7 @@ from kestrel.control.arrivals import Arrivals
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
-from kestrel.control.placement import Condition, Host, Nodes, Standing
+from kestrel.control.placement import Condition, Host, Standing
 from kestrel.control.roster import Liveness, Roster, interval_for
 from kestrel.control.spreading import Spreader
 from kestrel.errors import Damaged, Unavailable
@@ -54,8 +54,6 @@ QUIET_S = 3.0
 """A new cluster is placed once no node has arrived for this long, unless it was told how many to expect."""
 REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
-RELIEF_S = 60.0
-"""For so long after a slow leader has handed over, the load is weighed as it was before, and that log stays put."""
 WITHOUT_STORE_S = 5.0
 """After so long without the metadata store, it lets a node that has the store take over."""
 _STRAGGLERS_S = 60.0
@@ -87,8 +85,8 @@ class Coordinator:
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
         self._terms: dict[int, int] = {}
-        self._reliefs: dict[int, tuple[Nodes, float]] = {}
-        """For each log whose slow leader has handed over, its plan before that, and until when that is weighed."""
+        self._reliefs: dict[int, tuple[str, float]] = {}
+        """For each log that is led by a stand-in for a slow leader: the planned leader, and since when."""
         self._arrivals: dict[int, Arrivals] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
@@ -171,18 +169,16 @@ class Coordinator:
             if route.leader and (plan := self._view.plans.get(partition)):
                 # A new coordinator can't know who led before, and assumes that the plan had been carried out.
                 before = self._leaders.get(partition, route.leader if is_stripe(partition) else plan.nodes[0])
-                if route.relieved and route.term != self._terms.get(partition):
-                    usual = self._usual(plan, now := time.monotonic()) or plan.nodes
-                    self._reliefs[partition], self._terms[partition] = (usual, now + RELIEF_S), route.term
-                    self._wake.set()
-                elif before == plan.nodes[0] != route.leader:
+                planned, is_new = plan.nodes[0], route.term != self._terms.get(partition)
+                self._terms[partition] = route.term
+                if partition in self._reliefs and not route.leader != planned == self._reliefs[partition][0]:
+                    del self._reliefs[partition]
+                if route.relieved and is_new and route.leader != planned:
+                    self._reliefs.setdefault(partition, (planned, time.monotonic()))
+                elif before == planned != route.leader:
                     self.roster.blame(before, time.monotonic())
                     self._wake.set()
             self._leaders[partition] = route.leader or self._leaders.get(partition, "")
-
-    def _usual(self, plan: Plan, now: float) -> Nodes:
-        nodes, until = self._reliefs.get(plan.partition, ((), now))
-        return nodes if now < until and {*nodes} == {*plan.nodes} else ()
 
     async def resign(self) -> None:
         tenure = self._view.tenure
@@ -403,7 +399,7 @@ class Coordinator:
             striped_per_s=sum(self._loads.get(each, 0.0) for each in stripes) if stripes else None,
             beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
             shunned=self._shunned(route, plan.nodes if is_led else (), now),
-            usual=self._usual(plan, now),
+            relieved_s=now - relief[1] if (relief := self._reliefs.get(plan.partition)) else None,
         )
 
     def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:

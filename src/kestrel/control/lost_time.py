@@ -17,8 +17,9 @@ from kestrel.log.pace import Pace
 PROBE_S = 0.004
 WORTH_PROBING = 0.1
 """A loop that is less busy than this is probed only when the node wakes anyway."""
-SLOT_S, WINDOW_S = 0.05, 0.5
+SLOT_S, WINDOW_S = 0.05, 0.35
 TIMER_ERROR_S = 0.001
+_LEAST_RUNNABLE = 0.3
 _STALL_S = 0.25
 _STALLS, _STALLS_WITHIN_S = 3, 10.0
 """So many are no hiccup. They earn a leader grace, so its followers would wait out each further one."""
@@ -58,8 +59,10 @@ class LoopMeter:
     def end_slot(self, ran_s: float, waited_s: float) -> None:
         """With how long the loop's thread has run, and waited for a core, so far."""
         now, slots, stalls = self._probed_at, self._slots, self._stalls
-        lost_s = max(self._lost_s, waited_s - self._waited_s)
-        slots.append(_Slot(now - self._slot_began, ran_s - self._ran_s, lost_s, self._waits))
+        seconds, busy_s, queued_s = now - self._slot_began, ran_s - self._ran_s, waited_s - self._waited_s
+        # A loop waits for a core only while it has work, so those waits are scaled to a full loop's.
+        lost_s = max(self._lost_s, queued_s / min(1.0, max(_LEAST_RUNNABLE, (busy_s + queued_s) / seconds)))
+        slots.append(_Slot(seconds, busy_s, lost_s, self._waits))
         self._slot_began, self._ran_s, self._waited_s, self._lost_s, self._waits = now, ran_s, waited_s, 0.0, 0.0
         while sum(slot.seconds for slot in slots) - slots[0].seconds >= WINDOW_S:
             slots.popleft()

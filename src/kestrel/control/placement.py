@@ -40,6 +40,8 @@ MOST_SLOWDOWN = 1.15
 """Of a busy log's new leader against its old one. A slow machine that has given up its logs looks idle."""
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
+RELIEF_S = 60.0
+"""For so long the plan ignores a stand-in for a slow leader, so that nothing else moves and the log can go back."""
 REPAIRS_AT_ONCE = 8
 NEW_TRIO_TOLL = 0.5
 """A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
@@ -96,12 +98,8 @@ class Standing(NamedTuple):
     """For a partition, whether any has stripes. Idle ones would otherwise crowd it onto few nodes before a peak."""
     shunned: frozenset[str] = frozenset()
     """The nodes that were lately to become its replicas, and got nowhere."""
-    usual: tuple[str, ...] = ()
-    """If a slow leader has lately handed over, the plan before that. Other logs must not move to fill its place."""
-
-    @property
-    def weighed(self) -> tuple[str, ...]:
-        return self.usual or self.plan.nodes
+    relieved_s: float | None = None
+    """For how long another replica has stood in for the planned leader, which was slow."""
 
     @property
     def load(self) -> float:
@@ -135,7 +133,7 @@ class Standing(NamedTuple):
     def is_movable(self) -> bool:
         """For balance. A retiring stripe will soon end, and its partition's steps would wait for a new leader."""
         is_retiring = is_stripe(self.plan.partition) and self.group is None
-        return self.led and self.rested and not (self.moving or self.usual or is_retiring)
+        return self.led and self.rested and not (self.moving or is_retiring)
 
 
 Nodes = tuple[str, ...]
@@ -171,7 +169,7 @@ class Layout:
         """By group. That of None stays empty, since each partition fails by itself."""
         self._disks = Disks((host.machine, host.free_bytes) for host in self._takers)
         for standing in standings:
-            self.move((), standing.weighed, standing.load, standing.group, standing.events_per_s)
+            self.move((), standing.plan.nodes, standing.load, standing.group, standing.events_per_s)
 
     @property
     def machines(self) -> int:
@@ -372,7 +370,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     changed: dict[int, Plan] = {}
 
     def change(standing: Standing, nodes: Nodes) -> None:
-        layout.move(standing.weighed, nodes, standing.load, standing.group, standing.events_per_s)
+        layout.move(standing.plan.nodes, nodes, standing.load, standing.group, standing.events_per_s)
         changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
 
     def is_loss(standing: Standing) -> bool:
@@ -436,14 +434,19 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
 
 
 def _ranked(layout: Layout, nodes: Nodes, standing: Standing) -> Nodes:
-    """Failed nodes go last, and whoever took over from a failed or slow leader stays the leader."""
+    """Failed nodes go last, and whoever took over from a failed or lastingly slow leader stays the leader."""
 
     def unable(name: str) -> int:
         return max(layout.host(name).condition, Condition.UNKNOWN)
 
     first, route = layout.host(nodes[0]).condition, standing.route
     stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader or layout.all_are(nodes, Condition.SUSPECT)
-    leader = nodes[0] if stays and first < Condition.LEAVING and not standing.usual else route.leader
+    leader = nodes[0] if stays and first < Condition.LEAVING else route.leader
+    if standing.relieved_s is not None:
+        if layout.host(route.leader).condition >= Condition.LEAVING:  # It would not hand back to a slow node.
+            leader = next((name for name in nodes[1:] if name != route.leader), leader)
+        else:
+            leader = nodes[0] if standing.relieved_s < RELIEF_S and first < Condition.LEAVING else route.leader
     return tuple(sorted(nodes, key=lambda name: (unable(name), name != leader)))
 
 

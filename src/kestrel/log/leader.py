@@ -41,8 +41,9 @@ class Leader:
         self._proposed: Route | None = None
         self._successor, self._draining, self._invite_at = "", False, NEVER
         self._is_slow = False
-        self._stands_in = stands_in
-        """It has relieved a slow leader, and the plan does not show that yet."""
+        self._stands_in_for = replica.plan.nodes[0] if stands_in else ""
+        """The planned leader, if this one has taken over because a leader was slow."""
+        self._seen_slow_at = now.monotonic
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -215,6 +216,10 @@ class Leader:
                 self._ask(SwapRoute(replica.route, self._proposed), now)
             elif self.fenced_since is not None and now.monotonic - self.fenced_since > timing.STALL:
                 self._ask(Probe(), now)
+        if self._stands_in_for != replica.plan.nodes[0]:
+            self._stands_in_for = ""
+        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and usual.pace.lost < SLOW_LOST / 2):
+            self._seen_slow_at = now.monotonic
         if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
             self._hand_over(voting, current, now)
 
@@ -279,21 +284,16 @@ class Leader:
         if heirs:
             self._successor, self._handing_over, self._is_slow = heirs[0], now.monotonic, is_slow
             # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.
-            self._draining = replica.fitness is not Fitness.AILING and not is_slow
+            self._draining = replica.fitness is not Fitness.AILING and not (is_slow or self._stands_in_for)
             if is_slow:
                 replica.pacing.gave_up(now.monotonic - self._began, now.monotonic)
 
     def _planned(self, now: Now) -> tuple[str, ...]:
-        """Those that the plan would have lead. One from before a slow leader was relieved must not undo that."""
+        """Those that the plan would have lead. A stand-in waits until the planned leader has been well for a while."""
         node, nodes = self.replica.node, self.replica.plan.nodes
         if node not in nodes:
             return nodes
-        self._stands_in &= node != nodes[0]
-        if self._stands_in:
-            pace = self.peers[nodes[0]].pace
-            if now.monotonic - self._began < timing.CAMPAIGN or (pace and pace.lost >= SLOW_LOST / 2):
-                return ()
-        return nodes[:1]
+        return () if self._stands_in_for and now.monotonic - self._seen_slow_at < timing.HAND_BACK else nodes[:1]
 
     def _quicker(self, peers: dict[str, Peer]) -> list[str]:
         """Peers may have begun to suffer at the same moment, so what they said before that is no comparison."""

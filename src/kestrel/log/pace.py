@@ -17,9 +17,9 @@ RATIO = 3
 """A clearly better loop loses this many times less."""
 MARGIN = 0.2
 """It also has this much less `strain`, with the log added."""
-ON_TRIAL_S, REMEMBERED_S = 10.0, 600.0
-"""A replica that is slow within the first of these after it took the lead is taken to be so for the second. Under a CPU
-quota it loses no time until it leads, so the log would otherwise go round and round."""
+ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 10.0, 80.0, 320.0
+"""A replica that is slow within the first of these after it took the lead is taken to be so for the second, which
+doubles with each relapse. Under a CPU quota it loses no time until it leads, so the log would go round and round."""
 _LEAST_BUSY = 0.1
 
 
@@ -53,13 +53,19 @@ class Pacing:
     def __init__(self) -> None:
         self.suffering_since = math.inf
         self._recent = self._lasting = Pace()
-        self._cost = self._trial_lost = 0.0
+        self._cost = self._trial_lost = self._remembered_s = self._measured_at = 0.0
+        self._usual_lost = 0.0
+        """While it does not suffer. On hosts that are all unsteady, each has bad moments, and moving gains nothing."""
         self._trial_counts_until = -math.inf
 
     def measure(self, recent: Pace, lasting: Pace, cost: float, now: float) -> None:
         """`lasting` leaves out a single hiccup. `cost` is the share of a loop that leading adds to following."""
         self._recent, self._lasting, self._cost = recent, lasting, min(cost, lasting.busy)
         self.suffering_since = min(self.suffering_since, now) if lasting.suffers else math.inf
+        if not lasting.suffers:
+            weight = -math.expm1(-min(1.0, now - self._measured_at) / ON_TRIAL_S)
+            self._usual_lost += weight * (lasting.lost - self._usual_lost)
+        self._measured_at = now
 
     def failed_trial(self, now: float) -> bool:
         return now < self._trial_counts_until
@@ -73,13 +79,17 @@ class Pacing:
     def better(self, offers: Mapping[str, Pace]) -> list[str]:
         """The replicas that would clearly do better with this log, the best first."""
         own = self._lasting
+        if not own.suffers or own.lost < RATIO * self._usual_lost:
+            return []
         able = [
             node
             for node, pace in offers.items()
-            if own.suffers and own.loses_far_more_than(pace) and pace.strain + self._cost + MARGIN < own.strain
+            if own.loses_far_more_than(pace) and pace.strain + self._cost + MARGIN < own.strain
         ]
         return sorted(able, key=lambda node: offers[node].strain)
 
     def gave_up(self, led_s: float, now: float) -> None:
-        if led_s < ON_TRIAL_S:
-            self._trial_lost, self._trial_counts_until = self._lasting.lost, now + REMEMBERED_S
+        if led_s < ON_TRIAL_S and not self.failed_trial(now):
+            is_relapse = now < self._trial_counts_until + LONGEST_REMEMBERED_S
+            self._remembered_s = min(2 * self._remembered_s, LONGEST_REMEMBERED_S) if is_relapse else REMEMBERED_S
+            self._trial_lost, self._trial_counts_until = self._lasting.lost, now + self._remembered_s

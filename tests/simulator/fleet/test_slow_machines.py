@@ -5,7 +5,9 @@ import contextlib
 
 import pytest
 
-from kestrel.control.coordinator import RELIEF_S, REST_S
+from kestrel.control.coordinator import REST_S
+from kestrel.control.placement import RELIEF_S
+from kestrel.log.timing import HAND_BACK
 from tests.simulator.fleet.run import simulate
 from tests.simulator.fleet.traffic import Traffic
 
@@ -56,9 +58,9 @@ def test_a_slow_leader_and_a_slow_follower_leave_the_log_to_the_third_within_a_s
     simulate(seed, story)
 
 
-def test_the_coordinator_neither_blames_nor_undoes_a_handover_and_status_tells_of_it():
+def test_a_log_goes_back_to_a_leader_that_has_recovered_and_no_plan_changes():
     async def story(world):
-        async with loaded(world, machines=4, partitions=4):
+        async with loaded(world, machines=4, partitions=4) as traffic:
             slow, plans, before = world.routes[0].leader, world.plans, terms(world)
             with slowed(world, slow):
                 await asyncio.sleep(3)
@@ -66,16 +68,29 @@ def test_the_coordinator_neither_blames_nor_undoes_a_handover_and_status_tells_o
                 assert problem.subject == f"node {slow}" and "slow processor" in problem.what
                 assert f"partition 0 is now led by {heir}" in problem.what
                 assert [node.name for node in status.nodes if node.slow] == [slow]
+                await asyncio.sleep(5)
+                assert terms(world) == before + 1
+            await asyncio.sleep(HAND_BACK + 1)
+            assert world.routes[0].leader == slow and max(traffic.waits_s) < 1
             for process in world.processes.values():
                 process.busy = 0.0
-            await asyncio.sleep(RELIEF_S - 5)
-            assert terms(world) == before + 1 and world.plans[0].nodes[0] == heir
-            assert all(world.plans[number] == plans[number] for number in (1, 2, 3))
+            await asyncio.sleep(RELIEF_S + 5)
+            assert terms(world) == before + 2 and world.plans == plans
             roster = world.processes[status.coordinator].node.control.coordinator.roster
             assert not roster.records[slow].failures and not (await world.status()).problems
-            await asyncio.sleep(15)
-            assert len({route.leader for route in world.routes.values()}) == 4, "the load has been evened out again"
-            assert all({*plan.nodes} == {*plans[number].nodes} for number, plan in world.plans.items())
+
+    simulate(0, story)
+
+
+def test_a_stand_in_becomes_the_planned_leader_if_the_machine_stays_slow():
+    async def story(world):
+        async with loaded(world):
+            (slow, *_), before = world.plans[0].nodes, terms(world)
+            with slowed(world, slow):
+                await asyncio.sleep(RELIEF_S - 5)
+                assert world.plans[0].nodes[0] == slow
+                await asyncio.sleep(10)
+                assert world.plans[0].nodes[0] == world.routes[0].leader != slow and terms(world) == before + 1
 
     simulate(0, story)
 
