@@ -269,7 +269,8 @@ class Leader:
 
     def _hand_over(self, voting: dict[str, Peer], current: list[Peer], now: Now) -> None:
         replica, is_slow = self.replica, False
-        ready = {node: peer for node, peer in voting.items() if peer.warm and peer in current}
+        in_turn = {node: voting[node] for node in self.standbys if node in voting} | voting
+        ready = {node: peer for node, peer in in_turn.items() if peer.warm and peer in current}
         if not replica.warm and now.monotonic - self._began > timing.SILENCE:
             # Nothing is served until the leader is warm, so any warm replica is better.
             heirs = sorted(ready, key=lambda node: ready[node].fitness)
