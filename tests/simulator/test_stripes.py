@@ -13,8 +13,8 @@ from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.log.messages import Fitness
 from kestrel.partition.home import Home
-from kestrel.partition.shard import Shard
-from kestrel.partition.stripe import EARLY_S, StripeShard
+from kestrel.partition.shard import EARLY_S, Shard
+from kestrel.partition.stripe import StripeShard
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
 from kestrel.stripes import ending, gathering, recounting, reporting
