@@ -15,6 +15,7 @@ LOWER_AFTER_S = 1.0
 """Shedding ends the queue, so the level falls more slowly than it rises."""
 REFUSE_AFTER_S = 0.5
 """A request that won't be served gets its 429 after this long. An instant one would invite instant retries."""
+EARLIEST_REFUSAL_S = REFUSE_AFTER_S / 2
 CROWD = 100
 """So many waiting clients are a crowd."""
 

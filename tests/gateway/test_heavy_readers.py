@@ -9,9 +9,12 @@ from tests.gateway.test_relay import pair  # noqa: F401
 
 @pytest.mark.parametrize(("last_refusal_s", "status"), [(60, 429), (0, 200)])
 def test_only_the_heavy_advertiser_of_a_token_is_refused(pair, monkeypatch, last_refusal_s, status):  # noqa: F811
+    def refuse(take, *_):
+        pair.web.loop.call_soon(take, True)
+
     monkeypatch.setattr(arrivals, "_HALVING_S", 600)
     monkeypatch.setattr(connection, "_LAST_REFUSAL_S", last_refusal_s)
-    monkeypatch.setattr(pair.serving.server.newcomers, "add", lambda take, *_: pair.web.loop.call_soon(take, True))
+    monkeypatch.setattr(pair.serving.server.arrivals, "add_newcomer", refuse)
     pair.serving.server.reader_of, client = reader_of, pair.connect()
     statuses = [client.call("GET", "/v1/mine?advertiser=heavy").status for _ in range(40)]
     assert statuses == [200] * 32 + [status] * 8

@@ -11,14 +11,14 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 
 from kestrel import limits
-from kestrel.http import arrivals, listener, newcomers, preconditions, sockets
+from kestrel.http import arrivals, listener, preconditions, sockets
 from tests.gateway.harness import Client, eventually, request
 
 HELLO = request("GET", "/open", token=None)
 
 
 def test_a_crowd_of_clients_is_accepted_in_one_iteration_of_the_loop(web, monkeypatch):
-    monkeypatch.setattr(listener, "_SLICE_S", 60)
+    monkeypatch.setattr(web.server.arrivals, "accepting_s", lambda: 60)
 
     def connect():
         web.clients += [Client(web.port).send(HELLO[:1]) for _ in range(120)]
@@ -68,7 +68,8 @@ def never_stalled(monkeypatch):
 
 def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, never_stalled, monkeypatch):
     monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
+    monkeypatch.setattr(arrivals, "EARLIEST_REFUSAL_S", -1.0)
+    monkeypatch.setattr(arrivals, "SLICE_S", 0.001)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
     eventually(lambda: len(web.server.connections) == 400)
 
@@ -83,9 +84,9 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, never_stal
 
 
 def test_new_senders_behind_a_queue_are_refused_unopened(web, never_stalled, monkeypatch):
-    monkeypatch.setattr(newcomers, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(newcomers, "_EARLIEST_S", -1.0)
-    monkeypatch.setattr(newcomers, "_SLICE_S", 0.001)
+    monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
+    monkeypatch.setattr(arrivals, "EARLIEST_REFUSAL_S", -1.0)
+    monkeypatch.setattr(arrivals, "SLICE_S", 0.001)
     web.do(lambda: web.clients.extend(Client(web.port).send(request("POST", "/v1/echo", b"{}")) for _ in range(400)))
     answers = [(answer.status, answer.headers["connection"]) for answer in (each.read() for each in web.clients)]
     assert {(200, "keep-alive"), (429, "close")} <= set(answers) and {status for status, _ in answers} == {200, 429}

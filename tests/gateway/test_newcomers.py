@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.http.newcomers import Newcomers
+from kestrel.http.arrivals import Arrivals
 from kestrel.overload import TARGET_S
 
 ACCEPT_S, REFUSE_S, OPEN_S, ANSWER_S = 60e-6, 60e-6, 350e-6, 550e-6
@@ -17,7 +17,7 @@ class Gateway:
 
     def __init__(self, crowd):
         self.now, self.planned, self.opened = 0.0, [], 0
-        self.newcomers = Newcomers(lambda: self.now, lambda _, serve: self.planned.append(serve))
+        self.arrivals = Arrivals(lambda: self.now, lambda _, serve: self.planned.append(serve))
         self.kernel = deque([(0.0, "heavy")] * crowd)
         self.served, self.refused_after_s, self.iterations_s = [], [], []
 
@@ -35,13 +35,11 @@ class Gateway:
         while self.now < until and (self.kernel or self.planned):
             began, answering_s, self.opened = self.now, self.opened * ANSWER_S, 0
             self.now += other_work_s + answering_s
-            for _ in range(
-                min(len(self.kernel), int(max(TARGET_S, other_work_s, *self.iterations_s[-1:]) / 3 / ACCEPT_S))
-            ):
+            for _ in range(min(len(self.kernel), int(self.arrivals.accepting_s() / ACCEPT_S))):
                 sent, client = self.kernel.popleft()
-                self.newcomers.add(partial(self._take, sent, client), self.now - sent, client)
+                self.arrivals.add_newcomer(partial(self._take, sent, client), self.now - sent, client)
                 self.now += ACCEPT_S
-                self.newcomers.note_accepting(ACCEPT_S)
+                self.arrivals.note_accepting(ACCEPT_S)
             self.planned.pop()()
             self.iterations_s.append(self.now - began)
         return self
@@ -68,7 +66,7 @@ def test_a_slow_loop_spends_little_on_a_heavy_client_and_still_serves_a_light_on
 
 def test_while_saving_is_slow_only_light_clients_get_in():
     gateway = Gateway(1500)
-    gateway.newcomers.is_behind = lambda: gateway.now < 2
+    gateway.arrivals.is_behind = lambda: gateway.now < 2
     gateway.kernel.append((0.0, "light"))
     assert gateway.run(1.5).served == ["light"] and max(gateway.refused_after_s) < 1
     assert len(gateway.run(6).served) == 1501
@@ -81,7 +79,7 @@ def test_a_request_that_waited_for_a_paused_process_is_served():
 
 def flooded():
     gateway = Gateway(600)
-    gateway.newcomers.is_behind = lambda: True
+    gateway.arrivals.is_behind = lambda: True
     return gateway.run(3)
 
 
@@ -89,9 +87,6 @@ def test_a_floods_refusals_have_slack_for_a_stall():
     assert max(flooded().run(0.01, other_work_s=0.65).run(1).refused_after_s) < 1
 
 
-def test_only_a_floods_wait_in_the_kernel_asks_for_more_time_to_accept():
-    def is_late(gateway, waited_s):
-        gateway.newcomers.add(bool, waited_s, "heavy")
-        return gateway.newcomers.is_late
-
-    assert [is_late(flooded(), 0.6), is_late(flooded(), 0.1), is_late(Gateway(0), 0.6)] == [True, False, False]
+def test_accepting_gets_as_long_as_other_work_took_only_while_a_crowd_waits():
+    slices_s = [gateway.run(0.5, other_work_s=0.08).arrivals.accepting_s() for gateway in (flooded(), Gateway(1))]
+    assert slices_s[0] > 2 * TARGET_S and slices_s[1] <= TARGET_S / 2

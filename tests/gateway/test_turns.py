@@ -113,21 +113,27 @@ def test_a_pause_of_the_gateway_leaves_the_window_open_for_its_backlog():
 
 
 @pytest.mark.parametrize(
-    ("slow_logs", "is_short_of_cpu", "is_waived"), [(4, True, True), (4, False, False), (3, True, False)]
+    ("short_logs", "usual_s", "own_s", "is_short_of_cpu", "is_refused"),
+    [
+        pytest.param(4, 0.01, 0.1, True, False, id="most credits are cut"),
+        pytest.param(1, 0.3, 0.4, True, False, id="all logs are slow"),
+        pytest.param(4, 0.3, 0.4, False, True, id="with CPU to spare"),
+        pytest.param(3, 0.01, 0.1, True, True, id="the others are quick"),
+        pytest.param(4, 0.3, 1.0, True, True, id="far slower than the others"),
+    ],
 )
 def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_slow(
-    slow_logs, is_short_of_cpu, is_waived
+    short_logs, usual_s, own_s, is_short_of_cpu, is_refused
 ):
-    session, settled = object(), []
+    session, owner = object(), SimpleNamespace(settle=lambda *_: None)
     dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 6)
-    owner = SimpleNamespace(settle=lambda *given: settled.append(given))
     chunks = [Chunk(log, b"", 1000, 1, 0, 0, bytes(4)) for log in range(6)]
     dispatcher.offer([PartitionBatch(owner, chunk) for chunk in chunks], 0)
     replies = [
-        (part.ticket, Result("done"), 10 if part.partition < slow_logs else limits.QUEUED_BYTES)
+        (part.ticket, Result("done"), 10 if part.partition < short_logs else limits.QUEUED_BYTES)
         for part in dispatcher.take_parts(0)[session]
     ]
-    dispatcher.receive(Submitted(replies), 0.01)
-    dispatcher.offer([PartitionBatch(owner, chunks[0])], 0.02)
-    assert dispatcher.waive_credit(is_short_of_cpu) == is_waived
-    assert dispatcher.lacks_credit(chunks[0], 0.02) == bool(dispatcher.allowances(0.02)) != is_waived
+    dispatcher.receive(Submitted(replies), usual_s)
+    dispatcher.offer([PartitionBatch(owner, chunks[0])], 1)
+    dispatcher.waive_credit(is_short_of_cpu, now := 1 + own_s)
+    assert dispatcher.lacks_credit(chunks[0], now) == (0 in dispatcher.allowances(now)) == is_refused

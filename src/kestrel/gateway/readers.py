@@ -19,7 +19,6 @@ from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
 from kestrel.gateway.strain import Strain
 from kestrel.gateway.supervisor import Supervisor
-from kestrel.http.core_wait import CoreWait
 from kestrel.http.preconditions import Delay
 from kestrel.http.server import Server
 from kestrel.http.shared import Mover
@@ -39,6 +38,8 @@ _CACHE_BYTES = 128 * limits.MIB
 _SHEDDING_PER_S = 500
 """Reads that the node answers itself don't yield to events through the scheduler, so it keeps fewer."""
 _BRIEFINGS_IN_REVIEW = 20
+_STARVED = 0.4
+"""A loop that loses more of its time has rivals which need the core, such as its own children."""
 
 
 class Readers:
@@ -49,8 +50,7 @@ class Readers:
         self._strain = Strain(resources.runnable_s(), time.monotonic())
         server.polls = KnownPolls(self._reads, SocketBatch(server))
         server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, False, endless=(STREAMS,))
-        core = CoreWait(resources.waited_s, time.monotonic())
-        server.arrivals.is_starved = lambda: core.is_starved(time.monotonic())
+        server.arrivals.is_starved = lambda: node.pulse.meter.recent.lost > _STARVED
         self._tasks: dict[Supervisor, asyncio.Task[None]] = {}
         cores = resources.cores() - (Role.STORE in node.config.roles)
         self._polls_may_part = cores > 1

@@ -107,7 +107,7 @@ class Front:
         )
         spreading.serve(self._ingest)
         self._ingest.strain, self._ingest.on_backlog = self._readers.strain, self._readers.make_room
-        server.newcomers.is_behind = self._is_behind
+        server.arrivals.is_behind = self._is_behind
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         receipts.install(api)
         api.route("POST", "/v1/marks", self._marks.check, Access.INGEST, only_reads=True, body_bytes=CHECK_BYTES)

@@ -1,8 +1,8 @@
-"""New requests wait here for the parser, and new TLS connections for their handshake. The newest go first.
+"""What has newly arrived waits here, unparsed, with one budget of the loop's time. Pure: the caller supplies the clock.
 
 In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
-a request that has waited too long gets a 429, which costs less. A read never does: its client would stay and ask again,
-and once parsed it is known. See `journal/bugs/bug-111-timeout-storm.md`.
+light clients go first, and then the newest. A write that has waited too long gets a 429, which costs a fifth as much.
+See `journal/floods.md` and `live-before-backlogs.md`.
 """
 
 import asyncio
@@ -14,14 +14,16 @@ from operator import attrgetter
 
 from msgspec import Struct
 
-from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+from kestrel.overload import CROWD, EARLIEST_REFUSAL_S, REFUSE_AFTER_S, TARGET_S
 
-_SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, TARGET_S / 2
-_REFUSING_S = 4 * TARGET_S
-"""Refusals have a deadline, so up to this they get as long as all else took."""
-_BRISK_S = 0.1
-"""Refusals begin earlier by as much as an iteration of the loop takes beyond this."""
-_CROWD, _PACED_SHARE = 100, 0.25
+_SHORTEST_SLICE_S, SLICE_S = TARGET_S / 10, TARGET_S / 2
+_URGENT_S = 4 * TARGET_S
+"""Accepting and refusing have a deadline. Up to this, each gets as long as the loop's other work took."""
+_LEAST_SHARE = 1 / 32
+"""Of the time that other work takes, heavy newcomers get this much however slow the loop is."""
+_FLOOD_S = 1.0
+"""Newcomers' refusals that go on for this long are a flood's, and all come early. A burst may still be served."""
+_PACED_SHARE = 0.25
 _MOSTLY_GONE = 5000
 """In so long a line the oldest have left, and hold descriptors."""
 _LIGHT_COUNT, _HALVING_S = 32, 0.5
@@ -50,7 +52,7 @@ class Share:
         self.rested_at = -math.inf
 
     def slice_s(self, now: float) -> float:
-        return min(max((now - self.rested_at) / 2, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
+        return min(max((now - self.rested_at) / 2, _SHORTEST_SLICE_S), SLICE_S)
 
 
 class Line:
@@ -101,80 +103,132 @@ class Line:
 
 
 class Arrivals:
+    """Its three lines take turns, so that no crowd can shut the others out."""
+
     def __init__(self, clock: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]) -> None:
         self._clock, self._call_later = clock, call_later
-        self._writes, self._patient = Line(), Line()
-        """They take turns, so that no crowd can shut the others out."""
+        self._writes = Line()
+        """Of open connections."""
+        self._patient = Line()
+        """Reads. None is refused here: its client would stay and ask again, and once parsed it is known."""
+        self._newcomers = Line()
+        """New connections' first writes, and heavy readers' long reads. Heavy clients' get only the time to spare."""
         self._readers = Line()
         """Only counts."""
-        self._refused_at = -math.inf
         self._share, self._planned, self._count = Share(), False, 0
+        self._rested_at, self._accepting_s = -math.inf, 0.0
+        self._other_s = self._slowest_s = 0.0
+        """What the loop's other work took in its last iteration, and in the slowest of the recent ones."""
+        self._refusing_since = self._refused_at = -math.inf
+        self.is_gated = False
+        """The listener accepts only as many as are served."""
+        self.is_behind: Callable[[], bool] = lambda: False
+        """Whether the requests in hand take so long that a heavy newcomer's would only time out."""
         self.is_starved: Callable[[], bool] = lambda: False
         """Whether the processes that would serve a crowd of readers take the core that this one needs."""
 
     def __len__(self) -> int:
         return self._count
 
+    @property
+    def newcomers(self) -> int:
+        return len(self._newcomers)
+
     def paces_readers(self) -> bool:
-        return len(self._patient.heavy) > _CROWD and self.is_starved()
+        return len(self._patient.heavy) > CROWD and self.is_starved()
 
     def count_read(self, reader: Hashable) -> bool:
         """Returns whether that reader is heavy."""
         return self._readers.count(reader, self._clock())
 
     def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
-        """A patient one is never refused."""
-        now = self._clock()
-        line = self._patient if is_patient else self._writes
-        line.add(Arrival(now - waited_s, take, client), now)
-        self._refused_at = self._refused_at if self._count else now
-        self._count += 1
-        self._plan(0)
+        self._join(self._patient if is_patient else self._writes, take, waited_s, client)
 
-    def serve(self, is_planned: bool = False) -> None:
-        """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
-        if not self:
-            return
-        clock = self._clock
-        slice_s, has_more = self._share.slice_s(began := clock()), True
-        is_paced = self.paces_readers()
+    def add_newcomer(self, take: Take, waited_s: float, client: Hashable) -> None:
+        self._join(self._newcomers, take, waited_s, client)
+
+    def accepting_s(self) -> float:
+        """For how long the listener may accept in this iteration."""
+        return min(max(self._other_s if self._count else 0.0, SLICE_S), _URGENT_S)
+
+    def note_accepting(self, seconds: float) -> None:
+        """Time that the crowd itself takes is no reason to serve less of it, or it would never get smaller."""
+        self._accepting_s += seconds
+
+    def serve(self) -> None:
+        """Gives open connections' requests a slice of time. A pass that has read some calls it at once."""
+        if self._count > len(self._newcomers):
+            self._serve_open()
+
+    def _join(self, line: Line, take: Take, waited_s: float, client: Hashable) -> None:
+        now = self._clock()
+        line.add(Arrival(now - waited_s, take, client), now)
+        self._count += 1
+        if not self._planned:
+            self._plan(0.0)
+
+    def _plan(self, delay_s: float) -> None:
+        self._planned, self._rested_at, self._accepting_s = True, self._clock() + delay_s, 0.0
+        self._call_later(delay_s, self._serve_as_planned)
+
+    def _serve_as_planned(self) -> None:
+        self._other_s = other_s = max(0.0, self._clock() - self._rested_at - self._accepting_s)
+        self._slowest_s = max(other_s, self._slowest_s - other_s / 4)
+        is_held, is_paced = not self.is_gated and self.is_behind(), self.paces_readers()
+        try:
+            slice_s = self._serve_open()
+            self._serve_newcomers(is_held)
+            urgent_s = min(max(slice_s, other_s + self._accepting_s), _URGENT_S)
+            reading_s = (urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s) * (_PACED_SHARE if is_paced else 1)
+            self._take_overdue(self._patient, reading_s, EARLIEST_REFUSAL_S)  # Its handler needs time to refuse it.
+            self._refuse_overdue(urgent_s)
+        finally:
+            self._planned, self._share.rested_at = False, self._clock()
+            if self._count:
+                can_go_on = self._writes or (self._patient and not is_paced) or (self._newcomers and not is_held)
+                self._plan(0.0 if can_go_on or self._patient.light else SLICE_S)
+
+    def _serve_open(self) -> float:
+        """Returns the length of its slice."""
+        clock, is_paced, has_more = self._clock, self.paces_readers(), True
+        slice_s = self._share.slice_s(began := clock())
         while has_more:
             has_more = self._take(self._writes.pop_newest())
             has_more |= self._take(self._patient.pop_newest(is_paced))
             if clock() >= began + slice_s:
                 break
-        if is_planned:
-            urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
-            reading_s = (urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s) * (_PACED_SHARE if is_paced else 1)
-            # A read needs the rest of its time to be refused by its handler.
-            early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
-            self._take_overdue(self._patient, reading_s, REFUSE_AFTER_S / 2, False)
-            self._take_overdue(self._writes, urgent_s, REFUSE_AFTER_S - early_s, True)
-            self._refused_at = clock()
         self._share.rested_at = clock()
-        if self:
-            self._plan(0 if has_more else _LONGEST_SLICE_S)
+        return slice_s
 
-    def _take_overdue(self, line: Line, slice_s: float, patience_s: float, refusing: bool) -> None:
-        until = self._clock() + slice_s
-        while (now := self._clock()) < until:
-            if not self._take(line.pop_older(now - patience_s), refusing):
-                break
+    def _serve_newcomers(self, is_held: bool) -> None:
+        now = began = self._clock()
+        spare_s = SLICE_S if self.is_gated else max(TARGET_S - self._slowest_s, _LEAST_SHARE * self._other_s)
+        heavy_until = -math.inf if is_held else began + spare_s
+        while now < began + SLICE_S and self._take(self._newcomers.pop_newest(only_light=now >= heavy_until)):
+            now = self._clock()
+
+    def _refuse_overdue(self, slice_s: float) -> None:
+        """A slow loop refuses earlier, so that a stall makes no refusal late."""
+        now = self._clock()
+        patience_s = max(EARLIEST_REFUSAL_S, REFUSE_AFTER_S - 2 * max(0.0, self._slowest_s - TARGET_S))
+        self._take_overdue(self._writes, slice_s, patience_s, refusing=True)
+        is_flooded = self._refusing_since + _FLOOD_S < self._refused_at > now - _FLOOD_S and not self.is_gated
+        if self._take_overdue(self._newcomers, _URGENT_S, EARLIEST_REFUSAL_S if is_flooded else patience_s, True):
+            self._refusing_since = now if now > self._refused_at + _FLOOD_S else self._refusing_since
+            self._refused_at = now
+
+    def _take_overdue(self, line: Line, slice_s: float, patience_s: float, refusing: bool = False) -> bool:
+        """Returns whether there were any."""
+        began, before = self._clock(), self._count
+        while self._clock() < began + slice_s and self._take(line.pop_older(began - patience_s), refusing):
+            pass
+        return self._count < before
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:
             self._count -= 1
             arrival.take(refusing)
         return arrival is not None
-
-    def _plan(self, delay_s: float) -> None:
-        if not self._planned:
-            self._planned = True
-            self._call_later(delay_s, self._serve_as_planned)
-
-    def _serve_as_planned(self) -> None:
-        self._planned = False
-        self.serve(is_planned=True)
 
 
 def arrivals_on_running_loop() -> Arrivals:

@@ -275,7 +275,7 @@ class Connection(Input):
         elif is_new and not has_queued:
             if is_read and (reader := self._server.reader_of(data)) and self._server.arrivals.count_read(reader):
                 age_s = self.age_s() + _IN_RELAY_S * self.is_relayed
-                self._server.newcomers.add(partial(self._try, self._take_heavy_read, data), age_s, reader)
+                self._server.arrivals.add_newcomer(partial(self._try, self._take_heavy_read, data), age_s, reader)
             else:
                 self._queue(data, is_read)
         else:

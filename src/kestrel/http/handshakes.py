@@ -16,17 +16,15 @@ from dataclasses import dataclass
 from functools import partial
 
 from kestrel import limits
-from kestrel.http.arrivals import Arrival, Line
+from kestrel.http.arrivals import SLICE_S, Arrival, Line
 from kestrel.http.key_exchange import KeyExchange
 from kestrel.http.sockets import address_of, has_hung_up, waited_s
 from kestrel.http.tls import Session, prepare
-from kestrel.overload import TARGET_S
 
 SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 20
 """Of the time that passes. So a node that must also wait for a core makes fewer handshakes."""
 BURST_S = 1.0
 """So much can be saved up, so that a gateway's senders can all reconnect even while it is overloaded."""
-_SLICE_S = TARGET_S / 2
 _TICK_S = 0.001
 """The loop's timers can fire this much early."""
 _PATIENT_S = 4.0
@@ -62,7 +60,7 @@ class _Budget:
         self.rest_until, self._saved_s, self._counted_at = 0.0, BURST_S, 0.0
 
     def spend(self, seconds: float, share: float, began: float, now: float) -> None:
-        seconds = min(seconds, 4 * _SLICE_S)  # A longer slice held a pause of the process.
+        seconds = min(seconds, 4 * SLICE_S)  # A longer slice held a pause of the process.
         self.save(BURST_S, share, now)
         self._saved_s -= seconds
         self.rest_until = max(max(self.rest_until, began) + seconds / SHARE, now - self._saved_s / share)
@@ -139,7 +137,7 @@ class Handshakes:
     def _serve(self) -> None:
         now = began = time.monotonic()
         light_s, self._timer = 0.0, None
-        while now < began + _SLICE_S:
+        while now < began + SLICE_S:
             if self._answered:
                 self._is_lights_turn = self._answered[0].is_light
                 self._take(self._answered.popleft(), False)

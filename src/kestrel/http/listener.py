@@ -12,16 +12,12 @@ from collections.abc import Callable
 from functools import cache
 
 from kestrel import limits, metrics
+from kestrel.http.arrivals import Arrivals
 from kestrel.http.gate import CROWD, Gate
-from kestrel.http.newcomers import Newcomers
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _NARROW_BACKLOG, _FEW = 256, 64
 """Behind a narrow gate, no more wait in the kernel, and unopened."""
-_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 3, 2 * TARGET_S
-"""Within these, accepting gets a third as long as all else took."""
-_LATE_SLICE_S = 6 * TARGET_S
-"""While a flood's refusals are overdue, it gets as long as all else took, up to this."""
 _DEFERRED_S = 3
 """The kernel keeps a connection until its request comes, or for this long. It is then far cheaper to refuse."""
 _LINGERING = 32
@@ -38,11 +34,11 @@ _dropped = cache(metrics.DROPPED_CONNECTIONS.labels)
 
 class Listener:
     def __init__(
-        self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes], newcomers: Newcomers
+        self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes], arrivals: Arrivals
     ) -> None:
-        """`refusal` gives the answer for a cause. `newcomers` is where the senders that it has taken wait."""
-        self._take, self._refusal, self._newcomers = take, refusal, newcomers
-        self._gate, self._rested_at = Gate(), 0.0
+        """`refusal` gives the answer for a cause. `arrivals` is where the senders that it has taken wait."""
+        self._take, self._refusal, self._arrivals = take, refusal, arrivals
+        self._gate = Gate()
         self._sockets: list[socket.socket] = []
         self._refused: deque[socket.socket] = deque()
         self._spare: int | None = None
@@ -101,10 +97,9 @@ class Listener:
 
     def _accept(self, listening: socket.socket) -> None:
         began, family, is_narrow = time.monotonic(), listening.family, self._gate.is_narrow
-        until = began + max(_SLICE_S, min((began - self._rested_at) / 3, _LONGEST_SLICE_S))
-        late_until, newcomers = max(until, began + min(began - self._rested_at, _LATE_SLICE_S)), self._newcomers
-        while time.monotonic() < (late_until if newcomers.is_late else until):
-            if is_narrow and len(newcomers) >= _FEW:
+        until, arrivals = began + self._arrivals.accepting_s(), self._arrivals
+        while time.monotonic() < until:
+            if is_narrow and arrivals.newcomers >= _FEW:
                 break
             try:
                 client = _next_client(listening, family)
@@ -120,11 +115,10 @@ class Listener:
             self._keep_spare()
             self.refuse(client, "descriptors") if self._spare is None else self._take(client)
         self._keep_spare()
-        self._rested_at = time.monotonic()
-        self._newcomers.note_accepting(self._rested_at - began)
-        self._gate.review(_unaccepted(listening), len(self._newcomers), self._rested_at)
+        arrivals.note_accepting((now := time.monotonic()) - began)
+        self._gate.review(_unaccepted(listening), arrivals.newcomers, now)
         if self._gate.is_narrow != is_narrow:
-            self._newcomers.is_gated = self._gate.is_narrow
+            arrivals.is_gated = self._gate.is_narrow
             for each in self._sockets:
                 each.listen(CROWD if is_narrow else _NARROW_BACKLOG)
 

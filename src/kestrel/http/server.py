@@ -21,11 +21,10 @@ from kestrel.http.relay import Relay
 from kestrel.http.shared import Shared
 from kestrel.http.sockets import has_hung_up, usable_descriptors, waited_s
 from kestrel.http.tls import Session
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.overload import CROWD, REFUSE_AFTER_S
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
-_CROWD = 100
 _READ_BYTES = 512 * limits.KIB
 _REFUSALS = {
     "crowd": Overloaded(
@@ -49,7 +48,7 @@ class Server(Shared):
         if tls is not None:
             self.relay = Relay(self._resume)
             self._handshakes = Handshakes(tls, self._open, lambda: self.is_overloaded())
-        self.listener = Listener(self._take, self._refusal, self.newcomers)
+        self.listener = Listener(self._take, self._refusal, self.arrivals)
         self.avoided = False
         self._revoked: object = 0, None
 
@@ -168,16 +167,16 @@ class Server(Shared):
                 client.send(self.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
         elif not self._must_queue(first) or client.fileno() >= usable_descriptors():
             self._open(client, first)
-        elif len(self.arrivals) + len(self.newcomers) >= 2 * limits.CONNECTIONS:
+        elif len(self.arrivals) >= 2 * limits.CONNECTIONS:
             self.listener.refuse(client, "too_many")
         elif first.startswith(b"POST "):
-            self.newcomers.add(partial(self._take_queued, client, first), waited_s(client), client_of(first))
+            self.arrivals.add_newcomer(partial(self._take_queued, client, first), waited_s(client), client_of(first))
         else:
             self.arrivals.add(partial(self._take_queued, client, first), True, waited_s(client), client_of(first))
 
     def _must_queue(self, first: bytes) -> bool:
         """A client waits unopened, so that the kernel's queue stays short. That one serves the oldest first."""
-        if first.startswith(b"POST ") or (self.arrivals and first.startswith(b"GET ")):
+        if first.startswith(b"POST ") or (len(self.arrivals) > self.arrivals.newcomers and first.startswith(b"GET ")):
             return True
         return self.mover is not None and self.mover.belongs_elsewhere(first)
 
@@ -188,7 +187,7 @@ class Server(Shared):
             self._open(client, first, has_queued=True)
 
     def _is_crowded(self) -> bool:
-        return len(self.arrivals) + len(self.newcomers) > _CROWD
+        return len(self.arrivals) > CROWD
 
     def _refusal(self, cause: str) -> bytes:
         return self.wire.refusal(_REFUSALS[cause], keep_alive=False)

@@ -14,7 +14,6 @@ from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import arrivals_on_running_loop
 from kestrel.http.head import AcceptedHeads
 from kestrel.http.messages import Response
-from kestrel.http.newcomers import Newcomers
 from kestrel.http.outbox import Outbox
 from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.relay import Relay
@@ -49,9 +48,6 @@ class Shared:
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
         self.arrivals = arrivals_on_running_loop()
-        self.newcomers = Newcomers(
-            time.monotonic, lambda wait_s, serve: asyncio.get_running_loop().call_later(wait_s, serve)
-        )
         self.reader_of: Callable[[bytes], Hashable] = lambda _: None
         """Whose an unparsed read is, if it may be refused for being one of many."""
         self.stalls = Stalls()

@@ -104,6 +104,9 @@ class _Queue:
         """The tickets of the last attempts that were not waited for. An answer to one still ends a silence."""
         self.neighbours, self.surge = Neighbours(), surges.SurgeLimit()
 
+    def oldest_offer(self, now: float) -> float:
+        return next(iter(self.unsettled)).offered_at if self.unsettled else now
+
     def allowance(self, now: float) -> int:
         overdraft = self.credit * OVERDRAFT * min(now - self.offered_at, 2 * TICK_S)
         return max(self.credit - self.unsettled_bytes, int(overdraft))
@@ -118,7 +121,8 @@ class Dispatcher:
         self._attempts: dict[int, _Attempt] = {}
         self._numbers = count()
         self._congested: set[int] = set()
-        self._is_waived = False
+        self._waived: set[int] = set()
+        self._all_slow_at = -math.inf
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
         self._silent: set[int] = set()
@@ -134,15 +138,23 @@ class Dispatcher:
 
     def allowances(self, now: float) -> dict[int, int]:
         """For each partition whose credit is short, the bytes that this turn may add."""
-        return {} if self._is_waived else {log: self._queues[log].allowance(now) for log in self._congested}
+        return {log: self._queues[log].allowance(now) for log in self._congested - self._waived}
 
-    def waive_credit(self, is_short_of_cpu: bool) -> bool:
+    def waive_credit(self, is_short_of_cpu: bool, now: float) -> bool:
         """If the gateway is short of CPU and most logs are slow, refusing decoded events would only make that worse.
 
-        Returns whether that is so. The caller must then keep the queues short itself.
+        So only the logs that are far slower than the others keep to their credit. Returns whether that is so now.
+        The caller must then keep the queues short itself.
         """
-        self._is_waived = is_short_of_cpu and 2 * len(self._congested) > max(2, len(self._queues))
-        return self._is_waived
+        self._waived.clear()
+        if is_short_of_cpu and self._congested and len(queues := self._queues) > 2:
+            usual_s = median_low(queue.surge.wait_s for queue in queues.values())
+            if usual_s > TARGET_S / 2 or 2 * len(self._congested) > len(queues):
+                self._all_slow_at = now
+            if now < self._all_slow_at + limits.INGEST_DEADLINE_S:  # Credit takes about that long to come back.
+                since = now - 3 * max(usual_s, TARGET_S)
+                self._waived = {log for log, queue in queues.items() if queue.oldest_offer(now) > since}
+        return bool(self._waived)
 
     def is_behind_alone(self, log: int) -> bool:
         """Its credit is short, while that of most logs is not."""
@@ -150,7 +162,7 @@ class Dispatcher:
 
     def lacks_credit(self, chunk: Chunk, now: float) -> bool:
         queue = self._queues[chunk.partition]
-        is_limited = chunk.partition in self._congested and not self._is_waived
+        is_limited = chunk.partition in self._congested and chunk.partition not in self._waived
         return is_limited and bool(queue.unsettled) and chunk.size > queue.allowance(now)
 
     def offer(self, batches: Iterable[PartitionBatch], now: float, has_room: bool | None = None) -> None:

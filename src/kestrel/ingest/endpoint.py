@@ -32,7 +32,7 @@ from kestrel.ingest.rejections import causes_of
 from kestrel.ingest.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
 from kestrel.net.session import Session
-from kestrel.overload import REFUSE_AFTER_S, Level, Overload
+from kestrel.overload import EARLIEST_REFUSAL_S, REFUSE_AFTER_S, Level, Overload
 from kestrel.partition.submit import Submit, Submitted
 from kestrel.times import TICK_S
 
@@ -47,8 +47,6 @@ _ZIP_RATIO = 8
 """Assumed for a zipped body until it has been read."""
 _LEAST_BATCHED_WAIT_S = 0.15
 """A request with a shorter `wait` can't be left unread while the gateway lingers."""
-_SURGE_PAUSE_S = REFUSE_AFTER_S / 2
-"""Before a surge's request is refused. Its sender would send it again at once, and decoding would take the gateway."""
 _AWAITED_TURNS = 4.5
 _LINES = Form.LINES
 
@@ -384,8 +382,8 @@ class Ingest:
             saved, answers, others = group.take_answers()
             self.batch.respond_ok(saved, answers)
             for exchange, response in others:
-                if exchange in group.surging and type(exchange) is not Hurried:
-                    pause_s = min(began + _SURGE_PAUSE_S - self._clock(), REFUSE_AFTER_S - exchange.waited_s())
+                if exchange in group.surging and type(exchange) is not Hurried:  # Its sender would be back at once.
+                    pause_s = min(began + EARLIEST_REFUSAL_S - self._clock(), REFUSE_AFTER_S - exchange.waited_s())
                     asyncio.get_running_loop().call_later(pause_s, exchange.respond, response)
                 else:
                     exchange.respond(response)
@@ -410,7 +408,7 @@ class Ingest:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
             self._window.update(self._runnable_s(), now, self._waited_s())
-            self._window.replaces_credit = self.dispatcher.waive_credit(self._window.is_short_of_cpu)
+            self._window.replaces_credit = self.dispatcher.waive_credit(self._window.is_short_of_cpu, now)
             self.bulk.drop_stalled(now)
             if self.bulk.has_waiting:
                 self._admit_bulk()

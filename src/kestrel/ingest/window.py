@@ -14,8 +14,8 @@ LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
 MOST_IN_A_TURN = 2 * LEAST_WORK
 LIVE_SHARE = 1 / 8
-"""While short bodies are this share of the work, long ones get half the window and no floor. An ad server has one
-request in flight and a quarter of a second for it, so behind a longer queue it would fall behind without end."""
+"""While short bodies are this share of the work, long ones get as little as half the window, and no floor. An ad
+server has one request in flight and 0.25 s for it, so behind a longer queue it would fall behind without end."""
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 _MOST_OPENING = 16
@@ -77,7 +77,8 @@ class Window:
         With two, one body is decoded while the other is saved.
         """
         if self.is_short_of_cpu and self._live_rate > LIVE_SHARE * self._rate:
-            return self._rate * (TARGET_S / 2 + self.travel_s) - self.inflight, 1
+            opening = min(2, max(1, self._busy**-_OPENING / 2))  # Long bodies may be live too, while there is room.
+            return self._rate * (TARGET_S / 2 * opening + self.travel_s) - self.inflight, 1
         return max(LEAST_WORK, self._size(2)) - self.inflight, 2
 
     def _size(self, most_opening: float) -> float:
