@@ -10,6 +10,7 @@ import hmac
 import logging
 import secrets
 import socket
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -39,6 +40,8 @@ _JOINED_BYTES = 32 * 1024
 """Under TLS each piece would be a record of its own, which costs both ends more than copying so much."""
 _ENCRYPTED_BYTES = 256 * 1024
 """At once, so that the records are still in the processor's cache when they are sent."""
+_READ_BYTES = 320 * 1024
+"""More than the loop takes from a socket at once, so that no decrypted rest has to wait for its next iteration."""
 
 
 @lru_cache(maxsize=4096)
@@ -84,7 +87,17 @@ class Welcome(Struct, frozen=True):
     origin: Origin
 
 
-class Connection(asyncio.Protocol):
+class _Arriving(threading.local):
+    """All of a thread's connections read into one buffer. Otherwise each TLS record would allocate 256 KiB."""
+
+    def __init__(self) -> None:
+        self.buffer = memoryview(bytearray(_READ_BYTES))
+
+
+_arriving = _Arriving()
+
+
+class Connection(asyncio.BufferedProtocol):
     transport: asyncio.Transport
     _side: str
     _other_side: str
@@ -119,10 +132,13 @@ class Connection(asyncio.Protocol):
         if self._admitting:
             self._admitting.cancel()
 
-    def data_received(self, data: bytes) -> None:
-        self._counters.bytes_received += len(data)
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _arriving.buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._counters.bytes_received += nbytes
         try:
-            for frame in self._reader.feed(data):
+            for frame in self._reader.feed(_arriving.buffer[:nbytes]):
                 if frame.kind == Kind.REFUSAL and self._transcript:
                     self._part(codec.decode(frame.body, str))
                 elif frame.kind == Kind.PROOFS and self._peer_proofs:

@@ -50,39 +50,39 @@ def pack(kind: Kind, topic: int, call: int, body: bytes) -> tuple[bytes, bytes]:
 
 
 class FrameReader:
-    """Cuts a stream into frames. A frame is copied once if it spans reads, and otherwise not at all."""
+    """Cuts a stream into frames. It copies each body once, so the caller may use its buffer again."""
 
     def __init__(self) -> None:
         self.limit = HANDSHAKE_BYTES
-        self._pieces: list[bytes | memoryview] = []
-        self._lacking = 0
+        self._header = b""
+        self._body: memoryview | None = None
+        """Of a frame that spans reads."""
+        self._filled = 0
 
-    def feed(self, data: bytes) -> Iterator[Frame]:
-        if self._pieces:
-            self._pieces.append(data)
-            self._lacking -= len(data)
-            if self._lacking > 0:
-                return
-            data = b"".join(self._pieces)
-            self._pieces.clear()
-        view, offset, size = memoryview(data), 0, len(data)
-        while offset < size:
-            end = start = offset + _HEADER.size
-            if start <= size:
-                version, kind, length, topic, call, checksum = _HEADER.unpack_from(data, offset)
-                if version != VERSION:
-                    raise OtherRelease(
-                        f"the peer speaks protocol {version}, not {VERSION}; run one release on all nodes"
-                    )
-                if length > self.limit:
-                    raise Malformed(f"a frame of {length} bytes is over the limit of {self.limit}")
-                end += length
-            if end > size:
-                self._pieces.append(view[offset:])
-                self._lacking = end - size
-                return
-            body = view[start:end]
-            if xxh3_64_intdigest(body, xxh3_64_intdigest(view[offset : offset + _FIELDS.size])) != checksum:
+    def feed(self, data: bytes | memoryview) -> Iterator[Frame]:
+        rest = memoryview(data)
+        while rest:
+            if lacking := _HEADER.size - len(self._header):
+                self._header += rest[:lacking]
+                if len(rest) < lacking:
+                    return
+                rest = rest[lacking:]
+            version, kind, length, topic, call, checksum = _HEADER.unpack(header := self._header)
+            if version != VERSION:
+                raise OtherRelease(f"the peer speaks protocol {version}, not {VERSION}; run one release on all nodes")
+            if length > self.limit:
+                raise Malformed(f"a frame of {length} bytes is over the limit of {self.limit}")
+            piece, rest = rest[: length - self._filled], rest[length - self._filled :]
+            if len(piece) == length:
+                body = memoryview(piece.tobytes())
+            else:
+                body = self._body = self._body or memoryview(bytearray(length))
+                body[self._filled : self._filled + len(piece)] = piece
+                self._filled += len(piece)
+                if self._filled < length:
+                    return
+                body = body.toreadonly()
+            self._header, self._body, self._filled = b"", None, 0
+            if xxh3_64_intdigest(body, xxh3_64_intdigest(header[: _FIELDS.size])) != checksum:
                 raise Malformed("a frame failed its checksum")
             yield Frame(kind, topic, call, body)
-            offset = end
