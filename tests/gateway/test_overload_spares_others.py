@@ -12,6 +12,7 @@ from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.messages import Fitness
+from kestrel.log.peer import Peer
 from kestrel.partition.admission import pressure
 from kestrel.partition.credits import LEAST_BYTES, Credits
 from kestrel.settings import Settings
@@ -61,8 +62,8 @@ def test_a_standby_catches_up_although_more_than_a_slice_arrives_between_its_tur
 @pytest.mark.parametrize("trouble", [None, Fitness.AILING, Fitness.FULL], ids=["silent", "ailing", "full"])
 def test_a_standby_keeps_its_fold_unless_it_is_out_of_room_and_the_other_is_warm(trouble):
     placed = SimpleNamespace(nodes=("a", "b", "c"))
-    peers = {name: SimpleNamespace(fitness=Fitness.FIT, warm=False) for name in "bc"}
-    leader = SimpleNamespace(replica=SimpleNamespace(node="a", plan=placed, route=placed), standbys="bc", peers=peers)
+    replica, peers = SimpleNamespace(node="a", plan=placed, route=placed, saturated=False), {n: Peer(n) for n in "bc"}
+    leader = SimpleNamespace(replica=replica, standbys="bc", peers=peers)
     voting, peers["b"].fitness = peers if trouble else {"c": peers["c"]}, trouble or Fitness.FIT
     Leader._choose_standbys(leader, voting)
     assert leader.standbys == ("b", "c")

@@ -280,8 +280,9 @@ def test_a_stream_gives_the_frames_before_its_first_flipped_bit_however_it_is_cu
         try:
             while stream:
                 size = chance.choice([1, 7, 100, 10_000])
-                for frame in reader.feed(stream[:size]):
-                    found.append(bytes(frame.body))
+                for frame in reader.feed(buffer := bytearray(stream[:size])):
+                    found.append(frame.body)
+                buffer[:] = bytes(len(buffer))  # As the next read would.
                 stream = stream[size:]
         except Malformed:
             assert intact < len(bodies)

@@ -29,6 +29,11 @@ LEAST_BYTES_PER_CORE = 16 * MIB
 FULL_LOOP = 0.8
 LEAST_FREE = 0.25
 """A node has room while its loop is less busy than the first, and this share of its cores is free."""
+SATURATED_FREE, SATURATED_AFTER_S = 0.3, 3.0
+"""A machine is saturated once less than this share of its cores has been free for this long. Steps count as free."""
+RELIEVED_FREE, RELIEVED_AFTER_S = 0.45, 20.0
+"""The same for the way back. The folds that are then built again must not saturate it."""
+_BUSY_LOOP = 0.3
 _EVERY_S, _CORES_EVERY_S = 0.3, 2.0
 _STEP_MEMORY_S = 30.0
 """Steps come in bursts, and a log can wait a long time for them."""
@@ -112,6 +117,24 @@ class Efforts:
             log: Effort(round(cost * size * (1 - replicas[log].clicks), 3), round(size / seconds))
             for log, size in led.items()
         }
+
+
+class Saturation:
+    """Whether the machine has lastingly run out of cores, with this node at work. Pure."""
+
+    def __init__(self) -> None:
+        self._is_saturated, self._agreed_at = False, math.inf
+
+    def observe(self, free_share: float, loop_share: float, now: float) -> bool:
+        if self._is_saturated:
+            differs, patience_s = free_share > RELIEVED_FREE or loop_share < _BUSY_LOOP / 2, RELIEVED_AFTER_S
+        else:
+            differs, patience_s = free_share < SATURATED_FREE and loop_share > _BUSY_LOOP, SATURATED_AFTER_S
+        if not differs or now < self._agreed_at:
+            self._agreed_at = now
+        elif now >= self._agreed_at + patience_s:
+            self._is_saturated, self._agreed_at = not self._is_saturated, now
+        return self._is_saturated
 
 
 class FreeCores:

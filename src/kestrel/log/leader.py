@@ -10,7 +10,7 @@ from kestrel.log.entry import Entry
 from kestrel.log.logtime import Dating
 from kestrel.log.messages import Ack, Append, Fitness, Handover, Probe, SwapRoute
 from kestrel.log.pace import SLOW_LOST
-from kestrel.log.peer import Peer
+from kestrel.log.peer import Peer, is_spare
 from kestrel.log.route import Route, Voter
 from kestrel.log.timing import Now
 
@@ -231,7 +231,7 @@ class Leader:
         """Both followers fold, since either may be slow when the leader is, and a fold outlasts a short fault.
 
         Only one that is out of room stops, if the other is warm and well. It begins again once it is well itself.
-        The first would take over.
+        The first would take over. The second also stops while all three machines are saturated.
         """
         replica = self.replica
         placed = dict.fromkeys(replica.plan.nodes + replica.route.nodes)
@@ -240,6 +240,10 @@ class Leader:
         if any(peer.warm and peer.fitness is Fitness.FIT for peer in voting.values()):
             least = {node: Fitness.FULL if node in self.standbys else Fitness.AILING for node in followers}
             followers = [node for node in followers if self.peers[node].fitness < least[node]]
+        if len(followers) == 2 and followers[0] in voting and followers[1] not in replica.plan.nodes[:2]:
+            first, second = (self.peers[node] for node in followers)
+            if is_spare(second, first, replica.saturated, second.node in self.standbys):
+                followers.pop()
         self.standbys = tuple(followers)
 
     def _next_promotion(self, newcomers: list[Peer]) -> Route | None:

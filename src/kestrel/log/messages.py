@@ -72,6 +72,8 @@ class Ack(_Message, frozen=True):
     marked: bool = False
     """A restart may still find the mark of damage on its disk, so it must not be promoted yet."""
     pace: Annotated[Pace | None, levels.Since(7, ignorable=True)] = None
+    saturated: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    """Its machine has no cores to spare."""
 
 
 class PreVote(_Message, frozen=True):

@@ -28,6 +28,16 @@ def read_after(log: Log, after: int) -> tuple[Snapshot | None, list[Entry]]:
         return None, []
 
 
+def is_spare(second: "Peer", first: "Peer", is_leader_saturated: bool, is_folding: bool) -> bool:
+    """Whether a second standby's fold only costs capacity. See `journal/lighter-loops.md`.
+
+    It is there for a handover from a slow machine, and no handover helps while all three are saturated. Once it has
+    been dropped, it waits until its own machine has room to build it again.
+    """
+    is_covered = first.warm and first.fitness <= second.fitness
+    return is_covered and second.saturated and (not is_folding or (first.saturated and is_leader_saturated))
+
+
 class Peer:
     def __init__(self, node: str) -> None:
         self.node = node
@@ -36,7 +46,7 @@ class Peer:
         self.round = float("-inf")
         self.heard = float("-inf")
         self.told = float("-inf")
-        self.warm = self.marked = False
+        self.warm = self.marked = self.saturated = False
         self.fitness = Fitness.FIT
         self.pace: Pace | None = None
         self.clock: Sample | None = None
@@ -59,6 +69,7 @@ class Peer:
             self._rewind(ack.last)
         self.synced, self.round, self.heard = max(self.synced, ack.synced), ack.round, now
         self.warm, self.fitness, self.marked, self.pace = ack.warm, ack.fitness, ack.marked, ack.pace
+        self.saturated = ack.saturated
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         self.clock, self.face = Sample(ack.clock.wall_ms, ack.round, now).after(self.clock), ack.clock

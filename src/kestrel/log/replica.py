@@ -86,6 +86,8 @@ class Replica:
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
         """Set by the host."""
+        self.saturated = False
+        """Set by the host: its machine has no cores to spare."""
         self.pacing = Pacing()
         """Fed by the host."""
         self.level: int = levels.PREVIOUS
@@ -453,7 +455,7 @@ class Replica:
                 face = self.watch.face(now, log.last_time)
                 state = (source.round, face, source.gap, self.fenced, self.warm, self.fitness, marked)
                 pace = self.pacing.offer(now.monotonic)
-                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, pace))
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, pace, self.saturated))
 
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:

@@ -37,7 +37,7 @@ from kestrel.configure import leader as configuring
 from kestrel.control import api as control_api
 from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
-from kestrel.control.effort import IDLE, LEAST_FREE, STANDBY, Efforts, FreeCores, Usage
+from kestrel.control.effort import IDLE, LEAST_FREE, STANDBY, Efforts, FreeCores, Saturation, Usage
 from kestrel.control.pulse import Pulse
 from kestrel.control.slowness import Resource
 from kestrel.counting.lists import read_lists_with
@@ -273,8 +273,12 @@ class Node:
             partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now)
 
     async def _watch_health(self) -> None:
+        saturation = Saturation()
         while True:
             self.full, now = self._shortage(), time.monotonic()
+            is_saturated = saturation.observe(self._free_cores.share(now), self.pulse.meter.recent.busy, now)
+            for partition in self.partitions.values():
+                partition.replica.saturated = is_saturated
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
                 self._ailing_until = now + RECOVERY_S
             for partition in self.partitions.values() if self.control.is_cut_from_store else ():
