@@ -34,6 +34,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Ids on disk](ids-on-disk.md)
 - [Which loops stay in C](kernels.md)
 - [Folds on cold caches](cold-folds.md)
+- [Lighter loops: standbys' folds, and messages between nodes](lighter-loops.md)
 - [One form of counts for added types, sums and views](form-of-counts.md)
 - [Sums: nine places, and fields that events lack (bugs 1016, 1017 and 1023)](nine-places.md)
 - [A custom rule that hangs, crashes or runs out of memory](hostile-rules.md)

@@ -218,6 +218,8 @@ def fuzz_rows(random: Random) -> None:
     """Checksums keep damaged rows away, but even such rows must not be read out of bounds."""
     rows = exactly(mutate(random, rows_of([random_event(random, NOW, 5) | {"x": UNKNOWN} for _ in range(4)])))
     try:
+        if random.random() < 0.02:  # So many are read without the interpreter's lock.
+            Columns.from_rows([rows_of([random_event(random, NOW, 5)] * 64)] * 128 + [rows])
         columns = Columns.from_rows(rows)
     except Damaged:
         return

@@ -37,6 +37,7 @@ from tests.simulator.loop import OWNER
 
 class Process:
     full = closed = ""
+    judging = None
     fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow or self.wal.disk.hung else Fitness.FIT)
     api, config = None, SimpleNamespace(archive=None)
     leading, lead, warm_up, recount = Node.leading, Node.lead, Node.warm_up, Node.recount

@@ -5,7 +5,9 @@ from functools import partial
 
 import pytest
 
+from kestrel.fastpath.state import State
 from kestrel.log import timing
+from kestrel.partition import shard
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED, Scene
 
@@ -55,3 +57,11 @@ def test_both_followers_stay_warm_through_a_pause_of_one(seed):
             await asyncio.sleep(0.01)
 
     simulate(seed, story)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_promises_hold_while_standbys_judge_every_group_in_a_thread(seed, monkeypatch):
+    groups, judging = [], State.judging
+    monkeypatch.setattr(shard, "BESIDE_EVENTS", 0)
+    monkeypatch.setattr(State, "judging", lambda *arguments: groups.append(None) or judging(*arguments))
+    assert simulate(seed).oracle.seen["provisional"] and groups

@@ -1,7 +1,7 @@
 """Events as the log and the network carry them: packed batches, which concatenate. `docs/storage.md` has the format."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import lz4.block
@@ -140,13 +140,15 @@ class Bodies:
 
     __slots__ = ("extras", "pieces", "records", "typed")
 
-    def __init__(self) -> None:
+    def __init__(self, rows: Iterable[Rows] = ()) -> None:
         self.records = 0
         self.pieces: list[Rows] = []
         """Joined, they are the batches' bodies."""
         self.typed: dict[int, Types] = {}
         """The types of the batches that have added ones, each under the index of its first record."""
         self.extras: list[Extras] = []
+        for each in rows:
+            self.add(each)
 
     def add(self, rows: Rows) -> None:
         view, at = memoryview(rows), 0

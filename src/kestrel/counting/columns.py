@@ -69,9 +69,10 @@ class Columns:
     @classmethod
     def from_rows(cls, rows: Rows | list[Rows], first: int = 0) -> "Columns":
         """Raises `Damaged` unless `rows` is whole batches of a known version. Positions count up from `first`."""
-        bodies = Bodies()
-        for each in rows if isinstance(rows, list) else (rows,):
-            bodies.add(each)
+        return cls.from_bodies(Bodies(rows if isinstance(rows, list) else (rows,)), first)
+
+    @classmethod
+    def from_bodies(cls, bodies: Bodies, first: int = 0) -> "Columns":
         pieces, records, typed, extras = bodies.pieces, bodies.records, bodies.typed, bodies.extras
         try:
             time, minute, click, span, data, bounds, codes, values, ips = _native.read_batches(pieces, records)

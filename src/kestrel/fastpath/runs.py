@@ -45,9 +45,17 @@ async def fetch_runs(fetch: Fetch, store: FileStore, runs: Iterable[RunRef], rep
                     await fetch([replace(file, holders=tuple(dict.fromkeys((*file.holders, *replicas))))])
 
 
-async def keep_up(fetch: Fetch, store: FileStore, fold: Fold, runs: Iterable[RunRef], replicas: Sequence[str]) -> None:
+async def keep_up(
+    fetch: Fetch,
+    store: FileStore,
+    fold: Fold,
+    runs: Iterable[RunRef],
+    replicas: Sequence[str],
+    using_ids: asyncio.Lock | None = None,
+) -> None:
     """The fold must have passed all of `runs`. Until it gets one, it keeps that run's ids in memory."""
     for ref in [ref for ref in runs if fold.ids.lacks(ref.since, ref.file.end)]:
         await fetch_runs(fetch, store, [ref], replicas)
         if run := await asyncio.to_thread(open_run, store, ref, fold.ids.runs):
-            fold.ids.adopt(run)
+            async with using_ids or contextlib.nullcontext():
+                fold.ids.adopt(run)

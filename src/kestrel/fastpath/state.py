@@ -3,7 +3,7 @@
 import logging
 from bisect import bisect_left, bisect_right
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from kestrel import levels
 from kestrel.archive.keys import NOTHING, Loaded
-from kestrel.counting.batches import unpacked_size
+from kestrel.counting.batches import Bodies, unpacked_size
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
@@ -29,6 +29,7 @@ from kestrel.counting.screening import CALL_EVENTS
 from kestrel.counting.tallies import Tallies
 from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
+from kestrel.fastpath.runs import read_runs_now
 from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
@@ -108,6 +109,14 @@ class _Prepared(NamedTuple):
     positions: tuple[int, int]
     columns: Columns
     lookup: Lookup
+
+
+class Judged(NamedTuple):
+    """A group of entries that has passed a fold's first stage."""
+
+    fold: Fold
+    columns: Columns
+    verdicts: NDArray[np.uint8]
 
 
 @dataclass
@@ -194,6 +203,8 @@ class State:
         self._trickle: deque[int] = deque(maxlen=TRICKLE_ENTRIES)
         """The log times of the latest such entries, counted or not, as far back as they came in close succession."""
         self._prepared: _Prepared | None = None
+        self.judged: Judged | None = None
+        """Set only while the entries that `judging` was given are applied."""
         self.tried = self.inherited = 0
         """The entries up to `inherited` may be from an earlier release. Those up to `tried` were tried here."""
 
@@ -341,7 +352,7 @@ class State:
     def snapshot(self) -> Snapshot:
         return replace(self.timeline, files=self.timeline.table, striped_counts=self.striped.export()).snapshot()
 
-    def groups(self, entries: Iterable[Entry]) -> Iterator[list[Entry]]:
+    def groups(self, entries: Iterable[Entry], most_bytes: int = GROUP_BYTES) -> Iterator[list[Entry]]:
         """Splits the next entries into groups for `apply` or `count`. Use each group before asking for the next.
 
         Folding has a fixed cost for each call, so neighbouring entries of events go together unless a window closes
@@ -356,7 +367,7 @@ class State:
 
         for entry in entries:
             own = unpacked_size(entry.payload) if entry.events else 0
-            if group and not (entry.events and size + own <= GROUP_BYTES and may_join(entry, group[0])):
+            if group and not (entry.events and size + own <= most_bytes and may_join(entry, group[0])):
                 yield group
                 group, size = [], 0
             if entry.events:
@@ -482,6 +493,18 @@ class State:
         self._prepared = prepared
         return prepared.lookup if prepared.lookup.needs_disk else None
 
+    def judging(self, fold: Fold, *entries: Entry) -> Callable[[], Judged]:
+        """For another thread, which has the fold's ids to itself. Its result belongs in `judged`."""
+        bodies = Bodies(entry.payload for entry in entries)  # A thread would have to win the lock back for each batch.
+        closed_until, fold.ids.settings = self.timeline.closed_at(entries[0]), self.timeline.settings
+
+        def judge() -> Judged:
+            columns = Columns.from_bodies(bodies, entries[0].position)
+            read_runs_now(lookup := fold.look_up(columns, closed_until))
+            return Judged(fold, columns, fold.judge(columns, closed_until, lookup))
+
+        return judge
+
     def begin_rebuild(self) -> None:
         """A new fold is about to be counted under the timeline's present schedule, with the built-in identity."""
         start = self.timeline.exact_until
@@ -543,12 +566,13 @@ class State:
     def count(self, fold: Fold, *entries: Entry) -> NDArray[np.bool_] | None:
         """Folds a group of entries of events. A fold that is catching up gets the entries that it missed here too."""
         timeline, prepared, self._prepared = self.timeline, self._prepared, None
-        if prepared and prepared.positions == _positions(entries):
-            columns, lookup = prepared.columns, prepared.lookup
-        else:
-            columns, lookup = _columns(entries), None
         closed_until, fold.ids.settings = timeline.closed_at(entries[0]), timeline.settings
-        verdicts = fold.judge(columns, closed_until, lookup)
+        if self.judged and self.judged.fold is fold:
+            _, columns, verdicts = self.judged
+        elif prepared and prepared.positions == _positions(entries):
+            verdicts = fold.judge(columns := prepared.columns, closed_until, prepared.lookup)
+        else:
+            verdicts = fold.judge(columns := _columns(entries), closed_until)
         first = entries[0].position
         parts = [slice(entry.position - first, entry.position - first + entry.count) for entry in entries]
         self._verdicts += [(first + part.start, verdicts[part]) for part in parts]

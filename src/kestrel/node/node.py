@@ -6,6 +6,7 @@ import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import Executor
 from functools import partial
 from typing import Any, TypeVar
 
@@ -109,6 +110,7 @@ class Node:
         self.full = ""
         """Why this node takes no events at all, if so."""
         self._ailing_until = 0.0
+        self.judging: Executor | None = None
         self.restore_lock = RestoreLock(view)
         self._secrets = SecretKeeper(config, view)
         self.keyring, self.certificates = self._secrets.keyring, certificates
@@ -315,6 +317,7 @@ async def run_node(config: NodeConfig) -> None:
             await view.start(config)
             wal = await open_log(config, view, certificates)
         node = Node(config, view, wal, certificates)
+        node.judging = Threads(1, "judging")  # Always the same one, so that it reuses its buffers' pages.
         cleanup.push_async_callback(node.stop)
         require_known_terms(view.routes, node.wal, view.has_ended)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)

@@ -177,7 +177,7 @@ async def _follow_runs(node: Node, partition: Shard, fold: Fold) -> None:
     while partition.state.folding is fold:
         with partition.trouble.attempt(FOLLOWING_RUNS):
             runs, replicas = partition.timeline.runs, partition.replica.route.nodes
-            await keep_up(node.files.fetch, node.files.store, fold, runs, replicas)
+            await keep_up(node.files.fetch, node.files.store, fold, runs, replicas, partition.using_ids)
         await asyncio.sleep(until_tick(RUNS_EVERY_S, node.now().wall_ms / 1000))
     partition.trouble.clear(FOLLOWING_RUNS)
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 if TYPE_CHECKING:
     import asyncio
     from collections.abc import Coroutine
+    from concurrent.futures import Executor
 
     from kestrel.cluster.view import ClusterView
     from kestrel.log.messages import Fitness
@@ -36,6 +37,8 @@ class Host(Protocol):
     partitions: dict[int, Shard]
     replication: Replication
     full: str
+    judging: Executor | None
+    """The thread that judges events for standbys. None for the loop's usual pool."""
 
     @property
     def fitness(self) -> Fitness: ...

@@ -21,7 +21,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
-from kestrel.fastpath.state import State
+from kestrel.fastpath.state import Judged, State
 from kestrel.log.candidate import Phase
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
@@ -54,6 +54,9 @@ STANDBY_LAG_S, STANDBY_LAG_BYTES = 0.25, 2 << 20
 silent leader's takeover can begin. See `journal/cold-folds.md`."""
 EARLY_S = 0.5
 """A leader that is about to serve holds events this long. Sent back, they would wait for the gateway's next try."""
+BESIDE_EVENTS, BESIDE_BYTES = 8192, 8 << 20
+"""A standby has a thread judge a group of so many events, up to that size as plain rows. Native calls then run without
+the interpreter's lock. See `journal/lighter-loops.md`."""
 ONE_FOLLOWER_S = 0.005
 """A check of leadership that one follower has not answered by then goes to the others too."""
 CHECKPOINT_BYTES_PER_S = 256 << 10
@@ -102,7 +105,9 @@ class Shard(ABC):
         self._warming: asyncio.Task[None] | None = None
         self._warming_since = 0.0
         self._reading: asyncio.Task[None] | None = None
-        """Looks up the next entry's ids on the disk. No entry is applied meanwhile."""
+        """Looks up the next entries' ids on the disk, or judges them. No entry is applied meanwhile."""
+        self.using_ids = asyncio.Lock()
+        """Held while a thread changes the fold's ids."""
         self._fold_due_at, self._fold_due_bytes = 0.0, 0
         self._proposals: dict[int, asyncio.Future[bool]] = {}
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
@@ -394,13 +399,16 @@ class Shard(ABC):
         while self.state.position < commit and not self._reading:
             if self.node.now().monotonic > deadline:
                 return True
+            is_beside = self._may_judge_beside()
             try:
-                entries = self.log.read(self.state.position + 1, APPLY_BYTES)
+                entries = self.log.read(self.state.position + 1, STANDBY_LAG_BYTES if is_beside else APPLY_BYTES)
             except Unreadable as error:
                 self.trouble.note(APPLYING, error)
                 return False
             self.trouble.clear(APPLYING)
             if not (entries := [entry for entry in entries if entry.last <= commit]):
+                break
+            if is_beside and self._judges_beside(next(self.state.groups(entries, BESIDE_BYTES))):
                 break
             # A leader answers for each entry by itself. Elsewhere, neighbours are folded in one call.
             for group in ([entry] for entry in entries) if self.intake.bytes else self.state.groups(entries):
@@ -411,6 +419,31 @@ class Shard(ABC):
                 if self.node.now().monotonic > deadline:
                     break
         return False
+
+    def _may_judge_beside(self) -> bool:
+        """It costs more CPU in all, and takes longer, so only a standby on a machine with room does it."""
+        replica = self.replica
+        is_large = replica.commit - self.state.position >= BESIDE_EVENTS
+        return is_large and not (replica.leader or replica.candidate or replica.saturated)
+
+    def _judges_beside(self, group: list[Entry]) -> bool:
+        if (fold := self.state.folding) and group[0].events and group[-1].last - group[0].position >= BESIDE_EVENTS:
+            self._reading = self.node.spawn(self._judge(self.state.judging(fold, *group), group))
+        return self._reading is not None
+
+    async def _judge(self, judging: Callable[[], Judged], group: list[Entry]) -> None:
+        """The fold then remembers these ids, so exactly this group must be applied next."""
+        try:
+            async with self.using_ids:
+                self.state.judged = await asyncio.get_running_loop().run_in_executor(self.node.judging, judging)
+            self._apply_entry(*group)
+            self.state.judged = None
+        except DamagedRun:
+            self.state.fold = None
+        except Damaged as error:
+            self.node.replication.rejoin(self, error)
+        self._reading = None
+        self.node.replication.wake(self)
 
     async def _read(self, lookup: Lookup) -> None:
         try:

@@ -213,6 +213,7 @@ PyObject *read_batches(PyObject *module, PyObject *args) {
     uint32_t values[TEXT_FIELDS] = {0}, *first = bytes_of(addresses), *address = first;
     Slice rest = {data, size};
     bool sound = true;
+    PyThreadState *thread = unlock_if_long(count);
     for (uint64_t own, stamp = 0; sound && rest.size; done += own) {
         sound = take_varint(&rest, &own) && own <= count - done;
         for (uint64_t i = done, now = 0; sound && i < done + own; i++) {
@@ -227,6 +228,7 @@ PyObject *read_batches(PyObject *module, PyObject *args) {
                                 field == IP ? &address : NULL);
         }
     }
+    relock(thread);
     if (!sound || done != count) return PyErr_Format(PyExc_ValueError, "it breaks off at record %zu", done);
     return Py_BuildValue("OOO(LL)OOOy#O", times, minutes, clicks, (long long)start, (long long)end, texts, bounds, codes,
                          values, (Py_ssize_t)sizeof values, address == first + count ? addresses : Py_None);
