@@ -421,7 +421,7 @@ class Shard(ABC):
         return False
 
     def _may_judge_beside(self) -> bool:
-        """It costs more CPU in all, and takes longer, so only a standby on a machine with room does it."""
+        """Only a standby has the time. On a saturated machine, the thread might lose its core with the lock in hand."""
         replica = self.replica
         is_large = replica.commit - self.state.position >= BESIDE_EVENTS
         return is_large and not (replica.leader or replica.candidate or replica.saturated)
