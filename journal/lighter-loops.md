@@ -50,7 +50,7 @@ That is 500 ns an event off the loop, or 9%. An earlier run on crowded cores, wh
 
 The second standby's fold is there for a handover from a slow machine. When all three machines are out of cores no heir would do better, and the fold only takes capacity. So the leader then
 names one standby, as 0.6.0 always did. A machine is *saturated* after 3 s with under 30% of its cores free, if the node's own loop is busy. The fold comes back once its own machine has had
-45% free for 20 s, or at once if the other standby is lost, cold or less fit.
+45% free for 20 s, or at once if the other standby is lost, cold or less fit. On a machine with over twelve cores, those are shares of twelve.
 
 One full machine changes nothing, so a slow machine keeps its folds through a short fault. A CPU quota is not seen, so there all three fold.
 
@@ -67,6 +67,7 @@ Two clusters at once on two cores each, and then swapped, for 24 s:
 | Freshness p99, s | 0.9; 1.1 | 2.4; 2.0 |
 
 That pair shows the fold going, and no gain. Three of its four runs were disturbed by needless handovers, as some loops waited far longer for a core than others.
+Seven of nine saturated runs had such handovers, and one ended with all six leaders on one node. So a leader no longer hands over for lost time while it and the heir are both saturated.
 
 ### One buffer for all peers' bytes
 

@@ -7,6 +7,7 @@ import pytest
 from kestrel.control.effort import RELIEVED_AFTER_S, SATURATED_AFTER_S, Saturation
 from kestrel.log import timing
 from kestrel.log.leader import Leader
+from kestrel.log.pace import Pace
 from kestrel.log.route import Plan
 from tests.log.test_mending import ENTRIES, Log, replica, talk
 
@@ -56,8 +57,24 @@ def test_a_replica_that_the_plan_puts_forward_folds_again():
     assert trio.folding_after(2) == "ac"
 
 
+@pytest.mark.parametrize(("saturated", "hands_over"), [("a", True), ("bc", True), ("ab", True), ("abc", False)])
+def test_a_leader_that_loses_time_hands_over_unless_it_and_its_heirs_are_all_saturated(saturated, hands_over):
+    trio = Trio(saturated)
+    trio.folding_after(1)
+    leader, slow = trio.replicas["a"], Pace(busy=0.5, lost=0.4, wait_s=0.02)
+    leader.pacing.measure(slow, slow, 0.1, trio.now)
+    trio.folding_after(0.5)
+    assert leader.fenced is hands_over
+
+
+@pytest.mark.parametrize(("free", "is_saturated"), [(0.25, False), (0.1, True)])
+def test_a_large_machine_is_saturated_only_if_few_cores_are_free(free, is_saturated):
+    saturation = Saturation(cores=32)
+    assert [saturation.observe(free, 0.9, now) for now in range(10)][-1] is is_saturated
+
+
 def test_saturation_must_last_and_be_partly_the_nodes_own_and_it_ends_slowly():
-    saturation, seconds = Saturation(), iter(range(10_000))
+    saturation, seconds = Saturation(cores=4), iter(range(10_000))
 
     def after(length_s, free, loop=0.6):
         return [saturation.observe(free, loop, next(seconds)) for _ in range(int(length_s))][-1]

@@ -33,6 +33,8 @@ SATURATED_FREE, SATURATED_AFTER_S = 0.3, 3.0
 """A machine is saturated once less than this share of its cores has been free for this long. Steps count as free."""
 RELIEVED_FREE, RELIEVED_AFTER_S = 0.45, 20.0
 """The same for the way back. The folds that are then built again must not saturate it."""
+_MANY_CORES = 12
+"""On a larger machine those shares are of this many, since ten free cores are room whatever their share."""
 _BUSY_LOOP = 0.3
 _EVERY_S, _CORES_EVERY_S = 0.3, 2.0
 _STEP_MEMORY_S = 30.0
@@ -122,10 +124,12 @@ class Efforts:
 class Saturation:
     """Whether the machine has lastingly run out of cores, with this node at work. Pure."""
 
-    def __init__(self) -> None:
+    def __init__(self, cores: int) -> None:
+        self._scale = max(1.0, cores / _MANY_CORES)
         self._is_saturated, self._agreed_at = False, math.inf
 
     def observe(self, free_share: float, loop_share: float, now: float) -> bool:
+        free_share *= self._scale
         if self._is_saturated:
             differs, patience_s = free_share > RELIEVED_FREE or loop_share < _BUSY_LOOP / 2, RELIEVED_AFTER_S
         else:

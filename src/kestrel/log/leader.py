@@ -301,8 +301,11 @@ class Leader:
         return () if self._stands_in_for and now.monotonic - self._seen_slow_at < timing.HAND_BACK else nodes[:1]
 
     def _quicker(self, peers: dict[str, Peer]) -> list[str]:
-        """Peers may have begun to suffer at the same moment, so what they said before that is no comparison."""
-        since = self.replica.pacing.suffering_since + timing.PACE_AGE
-        return self.replica.pacing.better(
-            {n: peer.pace for n, peer in peers.items() if peer.pace and peer.round > since}
-        )
+        """Peers may have begun to suffer at the same moment, so what they said before that is no comparison.
+
+        Saturated machines take turns at losing time, so a log would only go back and forth between them.
+        """
+        replica = self.replica
+        since = replica.pacing.suffering_since + timing.PACE_AGE
+        able = [peer for peer in peers.values() if peer.round > since and not (peer.saturated and replica.saturated)]
+        return replica.pacing.better({peer.node: peer.pace for peer in able if peer.pace})

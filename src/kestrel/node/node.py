@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import signal
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -275,7 +276,7 @@ class Node:
             partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now)
 
     async def _watch_health(self) -> None:
-        saturation = Saturation()
+        saturation = Saturation(len(os.sched_getaffinity(0)))
         while True:
             self.full, now = self._shortage(), time.monotonic()
             is_saturated = saturation.observe(self._free_cores.share(now), self.pulse.meter.recent.busy, now)
