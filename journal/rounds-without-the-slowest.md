@@ -47,3 +47,6 @@ So a busy stripe costs its home 1.2 ms a round, or 1.2% of its loop. That matche
 | Log the stripes' counts without adding them | Rejected on paper. All three replicas would add every row twice. |
 | A thread | Rejected on paper. Tallies of this size keep the interpreter's lock. |
 | **A worker, for counts over 128 KiB** | Kept. The loop only copies the bytes. If the worker is late, the loop adds them up itself, so no round depends on it. |
+
+With the worker forced on for the sampled load, rounds took **0.9% of the home's loop in place of 3.0%,** and the worker 2.8% of a core. That is one run each, on a crowded machine, so the effect on freshness is not known.
+The rest of a home's loop goes to gateways' messages, fetches and its share of other logs.

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.cluster.layouts import WISHES, Layout
@@ -89,11 +90,15 @@ def test_a_light_log_is_not_blamed_for_refusals_or_a_full_node():
 class Story:
     """A spreader for two partitions on 24 nodes, whose wishes come true at once."""
 
-    def __init__(self):
+    def __init__(self, policy=None, level=levels.NEWEST, term=2):
         self.roster, self.now, self._layouts = roster_of(24), 0.0, [Layout(), Layout()]
-        self._view = SimpleNamespace(level=levels.NEWEST, settings=SimpleNamespace(partitions=2), documents={})
-        self._view.layout = self._layouts.__getitem__
-        self._spreader = Spreader(self._view, self.roster, None)
+        self._view = SimpleNamespace(level=level, settings=SimpleNamespace(partitions=2), documents={})
+        self._view.layout, self._view.tenure = self._layouts.__getitem__, SimpleNamespace(term=term)
+        self._spreader = Spreader(self._view, self.roster, policy)
+        self.slow, self.reliefs, self.refused = set(), 0, {}
+
+    def finish_upgrade(self):
+        self._view.level = levels.NEWEST
 
     def run(self, seconds, *cores, with_room=24):
         """Takes what each partition costs, and gives how many logs each then has."""
@@ -109,12 +114,21 @@ class Story:
         logs = [layout.stripes or (home,) for home, layout in enumerate(self._layouts)]
         costs = {log: total / len(own) for own, total in zip(logs, cores, strict=True) for log in own}
         led = [
-            PartitionReport(partition=log, leading=True, cores=cost, bytes_per_s=round(cost * 80 * MIB))
+            PartitionReport(
+                partition=log,
+                term=self.reliefs * (log == 1),
+                leading=True,
+                cores=cost,
+                bytes_per_s=round(cost * 80 * MIB),
+            )
             for log, cost in costs.items()
         ]
         self._view.routes = {log: Route(log, (), leader=f"n{index}") for index, log in enumerate(costs)}
+        if self.reliefs and 1 in costs:
+            self._view.routes[1] = replace(self._view.routes[1], term=self.reliefs, relieved="n9")
         for index, name in enumerate(self.roster.records):
             report = NodeReport(partitions=tuple(led[index : index + 1]), has_room=index < with_room)
+            report = replace(report, slow="processor" * (name in self.slow), refused_bytes_per_s=self.refused)
             self.roster.hear(CheckIn(name, "run", report), TICK_S, self.now)
 
 
@@ -136,6 +150,46 @@ def test_senders_that_catch_up_after_a_fault_cause_no_spreading(story, has_faile
 def test_a_new_coordinator_assumes_that_senders_are_catching_up():
     story = Story()
     assert story.run(25, 1.2, 0.3) == [1, 1] and story.run(10, 1.2, 0.3) == [4, 1]
+
+
+def test_a_new_cluster_spreads_a_flood_at_once():
+    assert Story(term=1).run(3, 3, 0.1)[0] >= 8
+
+
+def test_an_upgraded_cluster_spreads_by_default_once_the_upgrade_is_finished():
+    story = Story(level=6)
+    assert story.run(60, 3, 0.1) == [1, 1]
+    story.finish_upgrade()
+    assert story.run(3, 3, 0.1) == [9, 1]
+
+
+@pytest.mark.parametrize(("policy", "level", "logs"), [("auto", 6, 9), (0, 7, 1)])
+def test_an_operators_policy_holds_at_any_level(policy, level, logs):
+    assert Story(policy, level).run(60, 3, 0.1) == [logs, 1]
+
+
+def test_senders_that_catch_up_after_each_handover_for_lost_time_cause_no_spreading(story):
+    for story.reliefs in range(2, 30):
+        story.run(6, 1.2, 0.3)
+        assert story.run(9, 0.45, 0.3) == [1, 1]
+
+
+def test_a_log_that_is_too_much_for_each_of_its_leaders_is_spread_although_they_keep_handing_it_on(story):
+    story.refused = {1: 2 * MIB}
+    for story.reliefs in range(2, 5):
+        logs = story.run(2, 0.3, 0.5)
+    assert logs[1] >= 5
+
+
+@pytest.mark.parametrize(("slow", "logs"), [({"n0"}, 1), ({"n9"}, 5)])
+def test_a_slow_leader_gets_time_to_hand_over_before_its_refusals_count(story, slow, logs):
+    story.slow, story.refused = slow, {0: MIB}
+    assert story.run(4, 0.5, 0.3) == [logs, 1] and story.run(4, 0.5, 0.3) == [5, 1]
+
+
+def test_slow_nodes_have_no_room(story):
+    story.slow = {f"n{index}" for index in range(12, 24)}
+    assert story.run(60, 3, 0.1) == [1, 1]
 
 
 def test_a_partition_that_waited_for_a_flooded_one_is_spread_only_if_its_load_lasts(story):
@@ -190,6 +244,12 @@ def test_the_messages_of_many_gateways_are_no_reason_to_spread():
 
 def test_a_quiet_log_is_not_blamed_for_a_busy_loop():
     assert efforts_after(2, loop=1.0, led=MIB // 10).of_logs[0].cores < 0.01
+
+
+def test_no_crowding_makes_a_log_of_a_few_mib_a_second_worth_spreading():
+    (effort,) = efforts_after(120, loop=1.0, step=1.0, led=5 * MIB).of_logs.values()
+    need = need_of(PartitionReport(partition=0, cores=effort.cores, bytes_per_s=effort.bytes_per_s), 500 * MIB, False)
+    assert not changes((3600, need.cores))
 
 
 def test_the_share_of_free_cores_is_read_from_the_kernel():

@@ -20,6 +20,7 @@ import sys
 import threading
 import time
 from pathlib import Path
+from typing import Literal
 
 from kestrel.cli import archives, launching
 from kestrel.cluster.config import NodeConfig, Role, TlsFiles, etcd_location
@@ -101,9 +102,9 @@ def configure(args: argparse.Namespace) -> NodeConfig:
     )
 
 
-def _spread_above() -> int | None:
-    if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "0") == "auto":
-        return None
+def _spread_above() -> int | Literal["auto"] | None:
+    if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip()) in ("auto", ""):
+        return "auto" if text else None
     if not (text.isdecimal() and len(text) < 10):
         raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use auto, 0 for never, or a number of events a second")
     return int(text)

@@ -5,6 +5,7 @@ import re
 import ssl
 from enum import StrEnum
 from pathlib import Path
+from typing import Literal
 from urllib.parse import urlsplit
 
 from msgspec import Struct
@@ -94,14 +95,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     Off, a replay on slow disks is 1.6 times as fast and doubles freshness, so use it only without live traffic. A fixed
     rate is steadier and far slower: for disks that another program shares. See `journal/pacing.md`.
     """
-    spread_above: int | None = 0
+    spread_above: int | Literal["auto"] | None = None
     """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that,
-    and None goes by the CPU time of its leaders.
-
-    It lets one advertiser grow past a core without an operator. It is off because a resize can refuse events for
-    seconds on busy nodes. Turn it on where nodes have cores to spare and peaks can't be foreseen. See
-    `journal/spreading-by-default.md`.
-    """
+    and "auto" goes by the CPU time of its leaders. None means "auto", but 0 until an upgrade to level 7 is finished."""
 
     def __post_init__(self) -> None:
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):

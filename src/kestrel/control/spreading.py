@@ -8,7 +8,7 @@ import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from kestrel.cluster import layouts
 from kestrel.cluster.layouts import Wish
@@ -36,6 +36,9 @@ CATCH_UP_S = 30.0
 """What senders may need after a fault or an overload. Their requests mix partitions, so all logs are busier then."""
 CATCH_UP_PATIENCE = 15
 """In that time an excess must last this many times as long. A ban would never end while overload causes takeovers."""
+RELIEF_S, RELIEF_PATIENCE = 8.0, 4
+"""The same while a leader is slow, and after one has handed over. A handover mends that within seconds. If refusals
+last longer, the log is too much for its next leader too, and only spreading stops it from being handed on and on."""
 REFUSED_WEIGHT = 0.5
 """A refused event is sent again, and may be refused again."""
 FULL_WEIGHT, REFUSING_WEIGHT = 2.0, 2.5
@@ -51,6 +54,7 @@ LEAST_ROOM = 0.6
 FILLING_CORES = 0.55
 """A full node counts only against a log that costs this much."""
 _QUICK_MEMORY_S, _ROOM_MEMORY_S, _SLOW_MEMORY_S = 0.5, 5.0, 10.0
+_EXPLAIN_EVERY_S = 15.0
 _FADED_S = 6 * _SLOW_MEMORY_S
 
 
@@ -64,11 +68,17 @@ class Demand:
         self._peak, self._fall_after_s = 1, FALL_AFTER_S
         self._seen_at = self._fell_at = self._held_until = -math.inf
 
+    @property
+    def is_in_excess(self) -> bool:
+        """Its logs have cost too much for long enough."""
+        return self._excess_s >= RISE_AFTER_S
+
     def hold(self, now: float) -> None:
         """The number of logs is changing."""
         self._held_until, self._excess_s, self._quiet_s = now + SETTLING_S, 0.0, 0.0
 
-    def observe(self, present: int, cores: float, now: float, is_catching_up: bool = False) -> None:
+    def observe(self, present: int, cores: float, now: float, patience: int = 1) -> None:
+        """An excess must last `patience` times as long as usual."""
         seconds, self._seen_at = min(now - self._seen_at, _QUICK_MEMORY_S), now
         self._latest_cores += (1 - math.exp(-seconds / _QUICK_MEMORY_S)) * (cores - self._latest_cores)
         self.cores = max(self._latest_cores, self.cores * math.exp(-seconds / _SLOW_MEMORY_S))
@@ -76,8 +86,8 @@ class Demand:
         if now < self._held_until:
             return
         excess = min(cores / (present * MOST_CORES) - 1, RISE_AFTER_S / SOONEST_S)
-        if is_catching_up and excess > 0:
-            excess /= CATCH_UP_PATIENCE
+        if excess > 0:
+            excess /= patience
         self._excess_s = min(max(0.0, self._excess_s + seconds * excess), RISE_AFTER_S)
         if 2 * (enough := _enough_for(self._usual_cores)) <= present:
             self._quiet_s += seconds
@@ -87,7 +97,7 @@ class Demand:
 
     def logs(self, present: int, most: int, now: float) -> int:
         """1 means the partition's own log. `most` limits only a rise."""
-        if self._excess_s >= RISE_AFTER_S and (more := min(_enough_for(self.cores), most)) >= LEAST_GROWTH * present:
+        if self.is_in_excess and (more := min(_enough_for(self.cores), most)) >= LEAST_GROWTH * present:
             is_regretted, self._fell_at = now < self._fell_at + REGRET_S, -math.inf
             self._fall_after_s = min(self._fall_after_s * (2 if is_regretted else 1), LATEST_FALL_S)
             return more
@@ -126,20 +136,30 @@ def most_logs(present: int, share_of_load: float, nodes: int, share_with_room: f
 
 
 class Spreader:
-    """The coordinator's. `above` is `NodeConfig.spread_above`."""
+    """The coordinator's. `policy` is `NodeConfig.spread_above`."""
 
-    def __init__(self, view: ClusterView, roster: Roster, above: int | None) -> None:
-        self._view, self._roster, self._above = view, roster, above
+    def __init__(self, view: ClusterView, roster: Roster, policy: int | Literal["auto"] | None) -> None:
+        self._view, self._roster, self._policy = view, roster, policy
         self._demands = defaultdict[int, Demand](Demand)
         self._offered = defaultdict[int, float](float)
         """By home, in bytes a second."""
         self._all_offered, self._nodes = 0.0, 0
         self._terms: dict[int, tuple[list[int], float]] = {}
-        """By home: the terms of the logs that take its impressions, and since when they have been so."""
+        """By home: the terms of the logs that take its impressions, and since when only handovers for lost time have
+        changed those."""
         self._headroom = Headroom()
         self._began_at = math.inf
-        """A new coordinator usually follows a fault, which it has not seen."""
-        self._failed_at = self._rose_at = -math.inf
+        """Any coordinator but a cluster's first usually follows a fault, which it has not seen."""
+        self._failed_at = self._rose_at = self._relieved_at = self._explained_at = -math.inf
+        self._reliefs: set[tuple[int, int]] = set()
+        """The logs whose present term began because their leader was slow, with that term."""
+
+    @property
+    def _above(self) -> int | None:
+        """None goes by load. Before an upgrade is finished, an older coordinator would undo the default's choices."""
+        if self._policy is None and self._view.level < 7:
+            return 0
+        return None if self._policy == "auto" else self._policy
 
     def leaders_reports(self, logs: Sequence[int]) -> list[PartitionReport] | None:
         """None unless all their leaders report."""
@@ -155,9 +175,12 @@ class Spreader:
         refused = Counter[int]()
         for record in records.values():
             refused.update(record.report.refused_bytes_per_s)
-        self._headroom.observe(sum(report.has_room for report in fit) / (len(fit) or 1), now)
-        self._began_at = min(self._began_at, now)
+        self._headroom.observe(sum(report.has_room and not report.slow for report in fit) / (len(fit) or 1), now)
+        is_first = view.tenure is not None and view.tenure.term == 1
+        self._began_at = -math.inf if is_first else min(self._began_at, now)
         self._failed_at = max([self._began_at, *(record.failed_at for record in records.values())])
+        reliefs = {(number, route.term) for number, route in view.routes.items() if route.relieved}
+        self._relieved_at, self._reliefs = now if reliefs - self._reliefs else self._relieved_at, reliefs
         chosen = [home for home in range(view.settings.partitions) if self._observe(home, refused, now)]
         self._all_offered, self._nodes = sum(self._offered.values()), len(fit)
         for home in chosen:
@@ -167,8 +190,15 @@ class Spreader:
             else:
                 most = min(len(fit), MOST_STRIPES)
             if (logs := 1 if self._above == 0 else demand.logs(present, most, now)) != present:
-                log.info("partition %d needs %.2f cores, and is to have %d logs", home, demand.cores, logs)
                 changes[home] = Wish(logs if logs > 1 else 0)
+            elif self._above == 0 or not demand.is_in_excess or now < self._explained_at + _EXPLAIN_EVERY_S:
+                continue
+            self._explained_at = now
+            log.info(
+                "partition %d needs %.2f cores, and %s %d logs: it has %.0f%% of the load, %.0f%% of nodes have room",
+                *(home, demand.cores, "keeps" if logs == present else "is to have", logs),
+                *(100 * self._share_of_load(home), 100 * self._headroom.share),
+            )
         return changes
 
     def _observe(self, home: int, refused: Counter[int], now: float) -> bool:
@@ -178,8 +208,12 @@ class Spreader:
             demand.hold(now)
         if (reports := self.leaders_reports(layout.stripes or (home,))) is None:
             return False
-        if (before := self._terms.get(home, ([], now))[0]) != (terms := [report.term for report in reports]):
-            self._terms[home] = terms, now
+        before, since = self._terms.get(home, ([], now))
+        if before != (terms := [report.term for report in reports]):
+            changed = {
+                (each.partition, each.term) for each, old in zip(reports, before, strict=False) if each.term != old
+            }
+            self._terms[home] = terms, since if len(before) == len(terms) and changed <= self._reliefs else now
             if 0 < len(before) < len(terms):
                 self._rose_at = now
         if self._above:
@@ -189,7 +223,10 @@ class Spreader:
             needs = [self._need(home, each, refused) if is_settled else need_of(each) for each in reports]
             cores, self._offered[home] = map(sum, zip(*needs, strict=True))
         troubled_at = max(self._failed_at, self._rose_at) if self._is_minor(home) else self._failed_at
-        demand.observe(len(reports), cores, now, self._above is None and now < troubled_at + CATCH_UP_S)
+        leaders = (self._roster.records[self._view.routes[each.partition].leader] for each in reports)
+        is_slowed = now < self._relieved_at + RELIEF_S or any(each.report.slow for each in leaders)
+        patience = CATCH_UP_PATIENCE if now < troubled_at + CATCH_UP_S else RELIEF_PATIENCE if is_slowed else 1
+        demand.observe(len(reports), cores, now, 1 if self._above else patience)
         return not is_held
 
     def _need(self, home: int, report: PartitionReport, refused: Counter[int]) -> "Need":
