@@ -283,6 +283,15 @@ async def test_a_gone_nodes_copies_are_rebuilt_while_moves_are_paused(rig):
     await until(lambda: rig.holders(ref) == "efg")
 
 
+async def test_a_drain_goes_on_while_moves_are_paused(rig):
+    """Bug 1520."""
+    ref, rig.paused = await rig.publish(rig.write()), True
+    rig.states["c"] = "draining"
+    await until(lambda: rig.nodes["a"].files.replicators[0]._targets.is_leaving_a_node(ref))
+    rig.voter("abd")
+    await until(lambda: rig.holders(ref) == "abd")
+
+
 async def test_a_draining_node_and_a_former_replica_are_emptied(rig):
     rig.history_nodes = "defg"
     cold, block = rig.write("archive", TODAY - 5), rig.write()

@@ -98,6 +98,8 @@ class Copier:
                 shares[name].append(ref)
         if any(move.is_pressing for ref in batch if (move := self._targets.moves.get(ref.name))):
             urgency = Urgency.NOW
+        elif any(map(self._targets.is_leaving_a_node, batch)):  # Under steady load, a drain would never end.
+            urgency = Urgency.REPAIR
         stores = (self._transfers.store_on(name, share, urgency) for name, share in shares.items())
         verified = dict(zip(shares, await asyncio.gather(*stores), strict=True))
         self.not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}

@@ -82,6 +82,10 @@ class Targets:
         nodes = {*ref.holders, move.taker}
         return len(nodes) == COPIES + 1 and all(map(nodes.isdisjoint, (self.gone, self.down, self._draining)))
 
+    def is_leaving_a_node(self, ref: FileRef) -> bool:
+        """Whether one of its holders is being drained."""
+        return not self._draining.isdisjoint(ref.holders)
+
     def stays_draft(self, ref: FileRef) -> bool:
         timeline = self._partition.timeline
         return is_draft(timeline, ref) and not needs_copies(timeline, ref) and ref.holders[0] not in self._draining
