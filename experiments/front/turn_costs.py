@@ -1,9 +1,10 @@
 """What a gateway's turn costs for each request: reading, decoding, packing and answering, with real sockets.
 
-    taskset -c 0,1 ANY_RELEASE/bin/python turn_costs.py [--events 33] [--extra-bytes 900] [--plain] [--apart]
+    taskset -c 0,1 ANY_RELEASE/bin/python turn_costs.py [--events 33] [--extra-bytes 900] [--plain] [--apart | --beside]
 
 A child on the second core plays 1,000 senders, of which 200 send in each turn. Other work empties the caches between
-the stages. With --apart, bodies are decoded after the pass, as 0.6.0 always does.
+the stages. With --apart, bodies are decoded after the pass, as 0.6.0 always does. With --beside, the passes run on
+a thread, and only the caller's time is counted.
 """
 
 import argparse
@@ -33,6 +34,7 @@ parser.add_argument("--events", type=int, default=33)
 parser.add_argument("--extra-bytes", type=int, default=0)
 parser.add_argument("--plain", action="store_true")
 parser.add_argument("--apart", action="store_true")
+parser.add_argument("--beside", action="store_true")
 args, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
 with tempfile.TemporaryDirectory() as folder:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
@@ -84,9 +86,11 @@ with socket.create_server(("127.0.0.1", 0)) as listener:
 ours, theirs = socket.socketpair()
 if not os.fork():
     send(deque(clients), theirs)
-os.sched_setaffinity(0, cores[:1])
+os.sched_setaffinity(0, cores if args.beside else cores[:1])
+wake = os.eventfd(0)
 poller, table, other_work, costs = select.epoll(), {}, np.zeros(32 << 20, np.uint8), defaultdict(list)
-router, in_pass = Router(6), hasattr(Router, "lend") and not args.apart
+is_new = hasattr(Router, "lend")
+router, in_pass = Router(6) if is_new else Router(6, tuple, lambda: 6), is_new and not args.apart
 for raw, session in servers:
     poller.register(raw, select.EPOLLIN | select.EPOLLET)
     each = table[raw.fileno()] = _sockets.Socket()
@@ -96,14 +100,21 @@ for _ in range(TURNS):
     with timed("read and decode", is_cold=True):
         senders, bodies = [], []
         decoding = (router, None, 1 << 30, senders, [], []) if in_pass else ()
-        _sockets.read_requests(poller.fileno(), table, 1 << 30, senders, bodies, [], *decoding)
+        reading = poller.fileno(), table, 1 << 30, senders, bodies, [], *decoding
+        if args.beside:
+            _sockets.finish(_sockets.read_beside(*reading, wake, TURN)[0])
+        else:
+            _sockets.read_requests(*reading)
         for body in bodies:
             router.add(body, False)
         del bodies
     with timed("pack"):
         assert sum(chunk.count for chunk in router.drain()) == TURN * args.events
     with timed("answer", is_cold=True):
-        assert not _sockets.write_answers(senders, [ANSWER] * TURN)
+        if args.beside:
+            assert not _sockets.finish(_sockets.write_beside(senders, [ANSWER] * TURN, 1e18, wake)[0])
+        else:
+            assert not _sockets.write_answers(senders, [ANSWER] * TURN)
     ours.send(b".")
 os.wait()
 print(*(f"{stage} {statistics.median(each):.1f} us;" for stage, each in costs.items()))
