@@ -35,7 +35,27 @@ and saves no CPU time.
 
 More than half of the last row is zstd on the unknown fields, whose setting is [a trade with the archive's size](compressing-once.md).
 
-CLUSTER
+### On a cluster
+
+Three nodes under TLS, with the generator of 0.6.0, 12 to 15 s measured, on reserved cores of the same machine at a load of 40 to 50. Every count was right. Figures are ns an event, and are high because the rates are low.
+The control is the commit before this work.
+
+| 100,000 events/s on two cores, side by side and then swapped | Control | Now, on the loop |
+|---|---|---|
+| Reading, decrypting, decoding, admitting and answering, from stack samples | 1,663; 1,782 | 1,313; 1,370 |
+| The nodes' loops | 11,585; 12,344 | 10,911; 11,112 |
+| All processes | 15,383; 15,863 | 15,220; 14,372 |
+| Python calls a second | 293,000; 303,000 | 250,000; 249,000 |
+
+| 200,000 events/s on five cores, in turn, once each | On the loop | Beside it |
+|---|---|---|
+| The nodes' loops | 8,067 | 6,115 |
+| The nodes, with their threads | 8,621 | 7,950 |
+| Freshness p99; median acknowledgement, ms | 267; 57 | 208; 56 |
+
+The second run was 8% cheaper even with its threads, which I put down to noise. So the thread takes about a sixth off the loop. Capacity itself was not timed for this work alone.
+
+An earlier pair, at a load of 70, gave no result: its 4 s for settling ended before all late events were saved.
 
 ## Options
 
@@ -81,7 +101,9 @@ and the pass has 16 sockets. Those three numbers are judgement, and were not tun
 | Asked, and resumed | 1.45 | 0.53 |
 
 **Resumption saves a node nothing,** since TLS 1.3 still exchanges keys. So nodes don't share ticket keys. But only a *queue* of over 16 was asked for P-256, and senders that leave a slow gateway come one by one.
-Now 16 within a second are a crowd too. Clients that prefer X25519 or P-256 are never asked, and gain nothing.
+Now 16 within three seconds are a crowd too. Clients that prefer X25519 or P-256 are never asked, and gain nothing.
+
+My first version would have shut out for good a fleet that has only P-384, since its retries kept the rate up. Now one failure ends asking for the rate alone, until the node restarts.
 
 ### Left
 

@@ -165,7 +165,7 @@ def test_turning_senders_away_does_not_make_each_rest_longer(monkeypatch, clock)
             clock.serve_next()
 
 
-@pytest.mark.parametrize(("per_s", "is_crowd"), [(10, False), (30, True)])
+@pytest.mark.parametrize(("per_s", "is_crowd"), [(4, False), (10, True)])
 def test_senders_that_come_one_by_one_are_a_crowd_if_they_come_often(per_s, is_crowd):
     handshakes = Handshakes(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), print, lambda: False)
     found = [handshakes._is_crowded(100 + number / per_s) for number in range(40)]

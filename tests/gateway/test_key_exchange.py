@@ -5,8 +5,10 @@ import ssl
 import pytest
 
 from kestrel.cluster.config import TlsFiles
+from kestrel.http.api import Api
 from kestrel.http.key_exchange import KeyExchange
 from kestrel.net.certificates import Certificates, _handshake
+from tests.gateway.harness import running
 from tests.launch.certificates import issue, make_certificates
 
 
@@ -65,3 +67,17 @@ def test_asking_changes_no_other_setting(files):
     assert pinned is not usual and pinned.get_ciphers() == usual.get_ciphers()
     for setting in "minimum_version", "options", "security_level":
         assert getattr(pinned, setting) == getattr(usual, setting)
+
+
+def test_a_client_without_p256_is_shut_out_only_once_for_connecting_often(files, monkeypatch):
+    monkeypatch.setattr("kestrel.http.handshakes._CROWDED_S", 600)
+    monkeypatch.setattr("kestrel.http.key_exchange._DEAR_S", 0)
+    (client := files.client_context()).set_ecdh_curve("secp384r1")
+    failed = []
+    with running(Api(), tls=files.server_context()) as web:
+        for number in range(20):
+            try:
+                web.connect(client).call("GET", "/")
+            except OSError:
+                failed.append(number)
+    assert failed == [16]

@@ -168,14 +168,12 @@ class Handshakes:
             self._advance(handshake)
 
     def _is_crowded(self, now: float) -> bool:
-        """Call it for each new handshake. A crowd may wait together, or come within a second, as senders that move do.
-
-        It outlasts the queue, or dear handshakes would fill the time that was freed.
-        """
-        if len(self._new) > _CROWD or now < self._begun_at[0] + 1:
+        """Call it for each new handshake. A crowd may wait together, or come one by one, as senders that move do."""
+        if len(self._new) > _CROWD:  # It outlasts the queue, or dear handshakes would fill the time that was freed.
             self._crowded_until = now + _CROWDED_S
+        is_frequent = now < self._begun_at[0] + _CROWDED_S and not self._key_exchange.has_shut_out
         self._begun_at.append(now)
-        return now < self._crowded_until or self._is_overloaded()
+        return is_frequent or now < self._crowded_until or self._is_overloaded()
 
     def _advance(self, handshake: _Handshake) -> None:
         client, loop = handshake.client, asyncio.get_running_loop()
@@ -196,7 +194,9 @@ class Handshakes:
                 (loop.add_writer if handshake.unsent else loop.add_reader)(client.fileno(), self._wake, handshake)
                 return
             first = session.decrypt(b"")
-        except OSError:
+        except OSError as error:
+            if isinstance(error, ssl.SSLError) and not handshake.is_answered:
+                self._key_exchange.note_failure(context)
             self._drop(handshake)
             return
         self._all.remove(handshake)
