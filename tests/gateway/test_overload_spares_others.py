@@ -14,12 +14,12 @@ from kestrel.log.leader import Leader
 from kestrel.log.messages import Fitness
 from kestrel.log.peer import Peer
 from kestrel.partition.admission import pressure
-from kestrel.partition.credits import LEAST_BYTES, Credits
+from kestrel.partition.credits import BACKLOGGED_BYTES, Credits
 from kestrel.settings import Settings
 from tests.counting.traffic import MINUTE, event, rows_of
 
 
-@pytest.mark.parametrize(("share", "credit"), [(0.3, limits.QUEUED_BYTES_PER_PARTITION), (0.45, LEAST_BYTES)])
+@pytest.mark.parametrize(("share", "credit"), [(0.3, limits.QUEUED_BYTES_PER_PARTITION), (0.45, BACKLOGGED_BYTES)])
 def test_a_backlog_of_archiving_cuts_credit_before_the_leader_refuses_anyones_events(share, credit):
     load, credits = pressure(0, int(share * limits.UNARCHIVED_BYTES), 0, ""), Credits()
     credits.is_backlogged = load.is_backlogged

@@ -12,7 +12,7 @@ from kestrel.http.api import Sender
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.linger import Linger
 from kestrel.ingest.window import MOST_IN_A_TURN, TARGET_S, Window
-from kestrel.partition.credits import Credits
+from kestrel.partition.credits import BACKLOGGED_BYTES, Credits
 from kestrel.partition.gathering import Gathering
 from kestrel.partition.submit import Result, Submitted
 from kestrel.times import TICK_S
@@ -113,24 +113,25 @@ def test_a_pause_of_the_gateway_leaves_the_window_open_for_its_backlog():
 
 
 @pytest.mark.parametrize(
-    ("short_logs", "usual_s", "own_s", "is_short_of_cpu", "is_refused"),
+    ("short_logs", "credit", "usual_s", "own_s", "is_short_of_cpu", "is_refused"),
     [
-        pytest.param(4, 0.01, 0.1, True, False, id="most credits are cut"),
-        pytest.param(1, 0.3, 0.4, True, False, id="all logs are slow"),
-        pytest.param(4, 0.3, 0.4, False, True, id="with CPU to spare"),
-        pytest.param(3, 0.01, 0.1, True, True, id="the others are quick"),
-        pytest.param(4, 0.3, 1.0, True, True, id="far slower than the others"),
+        pytest.param(4, 10, 0.01, 0.1, True, False, id="most credits are cut"),
+        pytest.param(1, 10, 0.3, 0.4, True, False, id="all logs are slow"),
+        pytest.param(4, 10, 0.3, 0.4, False, True, id="with CPU to spare"),
+        pytest.param(3, 10, 0.01, 0.1, True, True, id="the others are quick"),
+        pytest.param(4, 10, 0.3, 1.0, True, True, id="far slower than the others"),
+        pytest.param(4, BACKLOGGED_BYTES, 0.3, 0.4, True, True, id="behind with archiving"),
     ],
 )
 def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_slow(
-    short_logs, usual_s, own_s, is_short_of_cpu, is_refused
+    short_logs, credit, usual_s, own_s, is_short_of_cpu, is_refused
 ):
     session, owner = object(), SimpleNamespace(settle=lambda *_: None)
     dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 6)
-    chunks = [Chunk(log, b"", 1000, 1, 0, 0, bytes(4)) for log in range(6)]
+    chunks = [Chunk(log, b"", 200_000, 1, 0, 0, bytes(4)) for log in range(6)]
     dispatcher.offer([PartitionBatch(owner, chunk) for chunk in chunks], 0)
     replies = [
-        (part.ticket, Result("done"), 10 if part.partition < short_logs else limits.QUEUED_BYTES)
+        (part.ticket, Result("done"), credit if part.partition < short_logs else limits.QUEUED_BYTES)
         for part in dispatcher.take_parts(0)[session]
     ]
     dispatcher.receive(Submitted(replies), usual_s)

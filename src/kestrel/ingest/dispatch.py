@@ -27,7 +27,7 @@ from kestrel.counting.decode import Chunk
 from kestrel.ingest import surges
 from kestrel.ingest.neighbours import Neighbours, split
 from kestrel.net.session import Session
-from kestrel.partition.credits import INTERVAL_S, TARGET_S
+from kestrel.partition.credits import BACKLOGGED_BYTES, INTERVAL_S, TARGET_S
 from kestrel.partition.submit import MOVED, Outcome, Part, Result, Submitted
 from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import TICK_S
@@ -91,7 +91,7 @@ class _Attempt:
 
 class _Queue:
     def __init__(self, capacity: int) -> None:
-        self.credit = capacity
+        self.credit, self.is_backlogged = capacity, False
         self.unsettled: dict[PartitionBatch, None] = {}
         self.waiting: deque[PartitionBatch] = deque()
         self.unsettled_bytes = self.inflight_bytes = self.spared_bytes = 0
@@ -104,8 +104,9 @@ class _Queue:
         """The tickets of the last attempts that were not waited for. An answer to one still ends a silence."""
         self.neighbours, self.surge = Neighbours(), surges.SurgeLimit()
 
-    def oldest_offer(self, now: float) -> float:
-        return next(iter(self.unsettled)).offered_at if self.unsettled else now
+    def may_be_waived(self, answered_until: float) -> bool:
+        oldest = next(iter(self.unsettled), None)
+        return not self.is_backlogged and (oldest is None or oldest.offered_at > answered_until)
 
     def allowance(self, now: float) -> int:
         overdraft = self.credit * OVERDRAFT * min(now - self.offered_at, 2 * TICK_S)
@@ -143,8 +144,8 @@ class Dispatcher:
     def waive_credit(self, is_short_of_cpu: bool, now: float) -> bool:
         """If the gateway is short of CPU and most logs are slow, refusing decoded events would only make that worse.
 
-        So only the logs that are far slower than the others keep to their credit. Returns whether that is so now.
-        The caller must then keep the queues short itself.
+        So only the logs that are far slower than the others, or behind with archiving, keep to their credit.
+        Returns whether any is waived. The caller must then keep the queues short itself.
         """
         self._waived.clear()
         if is_short_of_cpu and self._congested and len(queues := self._queues) > 2:
@@ -153,7 +154,7 @@ class Dispatcher:
                 self._all_slow_at = now
             if now < self._all_slow_at + limits.INGEST_DEADLINE_S:  # Credit takes about that long to come back.
                 since = now - 3 * max(usual_s, TARGET_S)
-                self._waived = {log for log, queue in queues.items() if queue.oldest_offer(now) > since}
+                self._waived = {log for log, queue in queues.items() if queue.may_be_waived(since)}
         return bool(self._waived)
 
     def is_behind_alone(self, log: int) -> bool:
@@ -348,6 +349,7 @@ class Dispatcher:
                 self._settle(queue, batch, batch.result)
         elif result.status in ("done", "refused"):
             queue.answered_at, queue.credit = now, min(int(credit * (1 + self.travel_s / INTERVAL_S)), self._capacity)
+            queue.is_backlogged = credit == BACKLOGGED_BYTES
             self._silent.discard(batch.chunk.partition)
             self._watch_for_surge(queue, batch, result, now)
             (self._congested.add if queue.credit < self._capacity else self._congested.discard)(batch.chunk.partition)

@@ -11,6 +11,8 @@ from kestrel import limits
 INTERVAL_S = 0.4
 TARGET_S = 0.25
 LEAST_BYTES = 256 * limits.KIB
+BACKLOGGED_BYTES = LEAST_BYTES - 1
+"""For a backlog of archiving. Gateways know it by its size, and never waive it."""
 MOST_GROWTH = 1.125
 """In an interval of a standing queue. One large batch can make an interval look far better than the leader is."""
 
@@ -36,7 +38,7 @@ class Credits:
             self._shortest_wait_s = wait_s
 
     def of(self, gateway: str) -> int:
-        return LEAST_BYTES if self.is_backlogged else self._granted.get(gateway, self._default)
+        return BACKLOGGED_BYTES if self.is_backlogged else self._granted.get(gateway, self._default)
 
     def _review(self, now: float) -> None:
         """Credit that was cut comes back by doubling. All at once, it would bring the queue back too."""
