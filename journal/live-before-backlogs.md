@@ -22,10 +22,12 @@ I had expected refusals, or the fair queue, to be the cause.
 | The first two changes, with credit waived only while most credits are cut | Its own | 0.7, **1.9**, 0.8 |
 | Credit waived by the log | Its own | **1.9**, 0.6 |
 | That, with a window for long bodies that was a third wider | Its own | **1.9**, **1.7** |
-| That, with the waiver kept for 2.5 s, and no place at all while live events are late | Shared with other programs | 0.9, **6.9**, **3.9**, and two of over 2 s |
-| The narrower window again | Shared | **1.3**, **6.0** |
+| That, with the waiver kept for 2.5 s, and no place at all while live events are late | Shared with other programs | 0.9, **6.9**, **3.9**, **3.1**, **2.3** |
+| The narrower window again | Shared | **1.3**, **6.0**, 1.0 |
+| **As kept,** with one place at least | Its own | 0.8, **2.6**, 0.6, 0.7 |
 
-Three of the four long waits on own cores were refusals in the backlog's first seconds, followed by the sender's rest. The last seven runs refused no live request beside the backlog.
+Three of the four waits of 1.7 to 1.9 s were refusals in the backlog's first seconds, followed by the sender's rest. None of the last four runs refused a live request beside the backlog.
+In the one of 2.6 s, the live load alone took 70% of the core. Answers then took 0.3 to 0.4 s for the backlog's first 6 s, with one long body in flight, while its 1,200 connections opened. **So 1 s is met in three runs of four.**
 On shared cores the live load alone can fill what is left of the core, and the script's generator is starved too. Leaving long bodies no place at all showed no gain, and could starve them, so it was taken out.
 
 **The cost:** the backlog drains more slowly. It had not ended after 30 s, against 25 and 28 s before, when it took that capacity from the live senders.
@@ -80,6 +82,7 @@ A wider window, and a shorter linger, each changed nothing there. But the model 
 
 So it helps with CPU to spare, and costs a quarter without. A gateway can't see whether a slow follower has any, so it could harm just the case that it is for. With the replicas' pace in their answers, it could be tried again.
 The same figures suggest that fewer turns would raise a crowd's share: going from 20 to 36 a second cost that quarter, and a flooded gateway takes 18.
+I tried decoding only once in each period while events are shed. Half of those runs failed to start, and the others ranged from 45,000 to 270,000 a second on shared cores, so that is undecided.
 
 The window no longer forgets its rate when the gateway itself has paused. It fell to its floor just when the backlog arrived. That was found by reading, and has only a unit test.
 
@@ -103,9 +106,9 @@ The files are those in [the table](../docs/architecture.md#the-gateway), and for
 | | Files | Constants |
 |---|---|---|
 | 0.6.0 | 27 | 139 |
-| Now | 25 | 128 |
+| Now | 25 | 129 |
 
-With `ingest/endpoint.py`, `ingest/deadlines.py` and `http/server.py`, those are 152 and 139 constants. One more has moved to `gateway/readers.py`. Five of those that went were only duplicates.
+With `ingest/endpoint.py`, `ingest/deadlines.py` and `http/server.py`, those are 152 and 140 constants. One more has moved to `gateway/readers.py`. Five of those that went were only duplicates.
 
 The figure of 163 in the plan came from another count, whose method I don't have.
 
