@@ -46,4 +46,9 @@ heartbeats during that time are included:
 | By country, with users | 5.9, 9.3, 6.5 | 4.9, 6.0, 5.6 | 8.3, 7.6, 8.0 |
 
 So the jobs are 1.8 and 3 times as fast as DuckDB, and a whole cluster 1.2 to 1.7 times, once its idle work is left out. Pairs cross two nodes' loops on
-their way to the gateway's worker. 100 million users were not tried: tests reach the same paths with smaller limits.
+their way to the gateway's worker.
+
+The same command later had eight cores to itself, on a host whose other cores were full. With nothing subtracted, the cluster took 1.8 to 2.2 CPU-s by country, 3.6 to 4.0 by publisher
+with users, and 5.9 to 6.7 by country with users. DuckDB took 2.1 to 3.1, 4.7 to 6.6 and 7.2 to 8.4. That is 1.1 to 1.7 times its speed, so the aim of twice is missed.
+
+100 million users were not tried: tests reach the same paths with smaller limits.

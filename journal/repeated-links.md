@@ -22,3 +22,9 @@ Two collectors share nothing, so between them the use that reaches the cluster f
 
 Filling the table costs 5.8 µs for each queued event, on a busy machine. A full queue would keep the port closed for 20 s, so a start reads only the newest million.
 An older ticket can then be queued a second time, and that use may overtake the first.
+
+## Cost
+
+No idle machine was at hand. With eight cores to itself on a full host, one worker answered 6,800 to 7,600 hits a second, with a p99 of 17 to 18 ms. nginx answered 35,000 to 53,000 there.
+That is 0.14 to 0.22 of nginx, against 0.17 to 0.19 on an idle machine before this change.
+By itself, the check takes 4 to 5 µs of a hit's 110 to 130 on that busy machine.

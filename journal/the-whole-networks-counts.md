@@ -73,6 +73,35 @@ The history check passed with seed 63: 150 s, nine faults, 563 reads and 4,403 m
 no wrong answer in 123 reads and 3,742 messages, but failed `completion`. It had six shared cores at a load average near 100. Three advertisers' last
 breakdowns, evidence or logs were not read in time, though their final counts were. Starved workers are the likely cause, which was not proved.
 
+A model that wrote none of the code looked into that later. The run's folder was gone by then, so the cause is inferred:
+
+- At its end, the check fetches invoices' evidence for up to three advertisers, and three had stalled. It allows 120 s for two invoices each.
+- Evidence is written at idle priority. At a load of 100, such workers ran for only 2 to 6% of the time in which they were ready.
+  On six crowded cores, the evidence of one record took 28 s, and one of no record 27 s. At calmer moments those took 1 to 2 s.
+- Seed 64 passed three more times, though with only three or four of its faults each. In the first two, 86 to 90% of the network's messages and reads were stale, and said so.
+  With 37 logs on three starved nodes, some partition was nearly always behind.
+
+The check now names what each last read was waiting for. Its limits are unchanged.
+
+That model also tried these on real nodes. None gave a wrong answer:
+
+| Trial | Result |
+|---|---|
+| The history check, seed 1541, with TLS and an upgrade from 0.6.0 | Passed |
+| Seed 1542, with etcd and a bucket: killed workers, an emptied disk, a storm, a long pause | Passed. Its load ended before the faults of etcd and the bucket came. |
+| Breakdowns with `where`, `step` and `distinct`, while workers and nodes were killed | All 175 answers equalled the first ones. Two got 503. |
+| A full top that changes | One message brought the new top, with the right total. |
+| A cut of retention under an open stream | It went on, whole above the floor. Expired ranges got 410. |
+| A block and its archive lost, given up, and found again | 503; then a higher version marked `incomplete`; then the full count. Open streams showed both changes. |
+| A restore | An old cursor got 503, in a read and a stream. |
+| An agency's token with etcd down, and after `--recover-metadata` | It read its own advertisers, and no other. |
+| 38 different streams at one process | Those beyond 32 got 429. |
+
+One fault came from reading. A stream rests for 30 times as long as an update took, and that was measured by the wall clock. So a leader that lost its core for 50 ms
+held the stream back for 1.5 s. It is now CPU time. That gain was not measured by itself.
+
+The block's new entry needs no format number. Release 0.6.0 looks up totals only under the two steps that it knows, so it reads such a block rightly. A block that it merges lacks the entry, and is added up when it is read.
+
 ## Grafana
 
 Its times are any milliseconds. Its date formats can cut them to minutes, but that is easy to get wrong in each panel, and would drop the present minute.
