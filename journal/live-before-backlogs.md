@@ -101,7 +101,7 @@ it sent nothing for seconds, and gave up on requests that the nodes had held for
 
 ## Counting the controls
 
-The files are those in [the table](../docs/architecture.md#the-gateway), and for 0.6.0 also the two that are gone. A constant is an upper-case name at a module's top level that is given a number, or arithmetic.
+The files are those in [the table](../docs/architecture.md#controls-of-load), and for 0.6.0 also the two that are gone. A constant is an upper-case name at a module's top level that is given a number, or arithmetic.
 
 | | Files | Constants |
 |---|---|---|
