@@ -183,6 +183,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [What files cost a node](cost-of-files.md)
 - [What folds and steps cost with short turns](cost-of-folds.md)
 - [The cost of readers](cost-of-readers.md)
+- [Cheaper readers](cheaper-readers.md)
 - [The cost of requests, and of falling behind](cost-of-requests.md)
 - [Overload, other shapes, and a second attempt at CPU](cost-of-shapes.md)
 - [What the slow path costs](cost-of-steps.md)
