@@ -49,8 +49,8 @@ That is 500 ns an event off the loop, or 9%. An earlier run on crowded cores, wh
 ### No second standby while all three machines are saturated
 
 The second standby's fold is there for a handover from a slow machine. When all three machines are out of cores no heir would do better, and the fold only takes capacity. So the leader then
-names one standby, as 0.6.0 always did. A machine is *saturated* after 3 s with under 30% of its cores free, if the node's own loop is busy. The fold comes back once its own machine has had
-45% free for 20 s, or at once if the other standby is lost, cold or less fit. On a machine with over twelve cores, those are shares of twelve.
+names one standby, as 0.6.0 always did. A machine is *saturated* after 3 s with under 40% of its cores free, if the node's own loop is busy. The fold comes back once its own machine has had
+55% free for 20 s, or at once if the other standby is lost, cold or less fit. On a machine with over twelve cores, those are shares of twelve.
 
 One full machine changes nothing, so a slow machine keeps its folds through a short fault. A CPU quota is not seen, so there all three fold.
 
@@ -68,6 +68,19 @@ Two clusters at once on two cores each, and then swapped, for 24 s:
 
 That pair shows the fold going, and no gain. Three of its four runs were disturbed by needless handovers, as some loops waited far longer for a core than others.
 Seven of nine saturated runs had such handovers, and one ended with all six leaders on one node. So a leader no longer hands over for lost time while it and the heir are both saturated.
+
+A second pair had that rule, and the day's other changes. No leader moved in it. Both versions were just past capacity.
+
+| 230,000 events/s offered | Three folds | Two |
+|---|---|---|
+| Kestrel's C, as a share of the nodes' samples | 17.5, 16.7% | 15.7, 14.0% |
+| The whole cluster, ns an event | 7,999; 8,250 | 8,327; 7,957 |
+| The nodes' memory, MiB | 1,342; 1,652 | 1,327; 1,277 |
+| Saved, thousands a second | 229; 225 | 222; 229 |
+| Freshness p99, s | 1.4; 2.2 | 2.1; 2.6 |
+
+**So the gain is not shown on the whole.** It rests on the profile, where a fold is 420 ns. Both pairs had a bar of 30% free. Steps count as free, so a full machine still showed about 25%, and
+I suspect that folds were dropped late. The bar is now 40%.
 
 ### One buffer for all peers' bytes
 

@@ -81,8 +81,8 @@ def test_saturation_must_last_and_be_partly_the_nodes_own_and_it_ends_slowly():
 
     assert not after(60, free=0.0, loop=0.1)
     assert not after(SATURATED_AFTER_S - 1, free=0.0)
-    assert not after(60, free=0.4)
-    assert after(SATURATED_AFTER_S, free=0.2)
-    assert after(60, free=0.4)
+    assert not after(60, free=0.5)
+    assert after(SATURATED_AFTER_S, free=0.3)
+    assert after(60, free=0.5)
     assert after(RELIEVED_AFTER_S - 1, free=0.9)
     assert not after(1, free=0.9)

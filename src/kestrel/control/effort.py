@@ -29,9 +29,10 @@ LEAST_BYTES_PER_CORE = 16 * MIB
 FULL_LOOP = 0.8
 LEAST_FREE = 0.25
 """A node has room while its loop is less busy than the first, and this share of its cores is free."""
-SATURATED_FREE, SATURATED_AFTER_S = 0.3, 3.0
-"""A machine is saturated once less than this share of its cores has been free for this long. Steps count as free."""
-RELIEVED_FREE, RELIEVED_AFTER_S = 0.45, 20.0
+SATURATED_FREE, SATURATED_AFTER_S = 0.4, 3.0
+"""A machine is saturated once less than this share of its cores has been free for this long. Steps and serving
+count as free, so a machine that is quite full still shows a quarter."""
+RELIEVED_FREE, RELIEVED_AFTER_S = 0.55, 20.0
 """The same for the way back. The folds that are then built again must not saturate it."""
 _MANY_CORES = 12
 """On a larger machine those shares are of this many, since ten free cores are room whatever their share."""
