@@ -185,6 +185,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [The cost of readers](cost-of-readers.md)
 - [Cheaper readers](cheaper-readers.md)
 - [The cost of requests, and of falling behind](cost-of-requests.md)
+- [Requests without Python, and beside the loop](requests-without-python.md)
 - [Overload, other shapes, and a second attempt at CPU](cost-of-shapes.md)
 - [What the slow path costs](cost-of-steps.md)
 - [What sums and views cost](cost-of-views.md)

@@ -57,6 +57,8 @@ The second run was 8% cheaper even with its threads, which I put down to noise. 
 
 An earlier pair, at a load of 70, gave no result: its 4 s for settling ended before all late events were saved.
 
+With every pass forced onto a thread, `tests/gateway` passed, and so did one history check under TLS (seed 1490, 90 s, 3,000 events/s, five kills, pauses and power cuts).
+
 ## Options
 
 ### Another TLS library

@@ -225,20 +225,26 @@ def test_senders_that_pipeline_or_leave_get_each_event_saved_once_and_in_order(s
 def test_a_connection_may_change_while_a_thread_reads_it(stage, security, monkeypatch, change):
     def read_and_change(ingest):
         original(ingest)
-        for connection in [each for each in ingest.batch.sockets.values() if each.waiting and ingest.batch.is_reading]:
-            web.server.api.revoked = lambda: {TOKENS.read(ADMIN).id}
-            connection.review_token() if change == "revoked" else connection.out.abort("shutdown")
+        lent = [each for each in watched if each.waiting and ingest.batch.is_reading]
+        for connection in lent:
+            watched.clear()
+            if change == "revoked":
+                web.server.api.revoked = lambda: {TOKENS.read(ADMIN).id}
+                connection.review_token()
+            else:
+                connection.out.abort("shutdown")
 
+    watched, original = [], Ingest._read
+    monkeypatch.setattr(Ingest, "_read", read_and_change)
     with stage.running() as web:
-        client, original = batched(web, stage, security[1]), Ingest._read
-        monkeypatch.setattr(Ingest, "_read", read_and_change)
+        client, (connection,) = batched(web, stage, security[1]), web.server.connections
+        eventually(lambda: web.do(lambda: connection.idle and connection.before))  # Its last answer was lent too.
+        watched.append(connection)
         client.send(request("POST", "/v1/events", ndjson(event("a"))))
         if change == "revoked":
             assert [client.read().status, send(client, event("b")).status] == [200, 401]
         else:
             eventually(lambda: not web.server.connections)
-            web.server.api.revoked = set
-            monkeypatch.setattr(Ingest, "_read", original)
             assert send(web.connect(security[1]), event("c", 1)).status == 200
     assert "b" not in stage.written[0]
 
