@@ -32,6 +32,19 @@ The fullest disk against the mean, in the model of `tests/storage/test_even_disk
 
 What can't move is 12 GB of ids and about five minutes of archives. **So the target of 2 is met only after a quarter of an hour or so, and only in this model.** Smaller disks need the stripes on more machines.
 
+## On real nodes
+
+Ordinary history checks never write a full archive. So these ran on five nodes with a patched copy: full archives of 6,000 or 9,000 events, small steps, copies delayed by up to 2 s, and two disks that claimed to be half full.
+The load was 60 to 90 on 16 cores.
+
+| Seed | Steps' events | Faults | Moves; steps begun early | Result |
+|---|---|---|---|---|
+| 1521 | 600 | 13 kills, pauses, emptied disks and flipped bits | 342; 1,276 | **Failed** `completion` and `substance`. With those delays the largest partition archived a steady 1,200 events/s, fewer than it got. |
+| 1521 | 1,500 | The same kinds | Not counted | Passed |
+| 1522, `--spread` | 500 | A pause and a kill amid resizes, and an emptied disk | 722; 761 | Passed. Recoveries took 43 to 91 s, which was not traced. |
+
+After the first run the two crowded nodes held 14 and 16 MiB of files, and the others 30 to 53.
+
 ## What is left
 
 - If compaction falls behind, its inputs don't move.
