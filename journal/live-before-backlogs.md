@@ -24,13 +24,24 @@ I had expected refusals, or the fair queue, to be the cause.
 | That, with a window for long bodies that was a third wider | Its own | **1.9**, **1.7** |
 | That, with the waiver kept for 2.5 s, and no place at all while live events are late | Shared with other programs | 0.9, **6.9**, **3.9**, **3.1**, **2.3** |
 | The narrower window again | Shared | **1.3**, **6.0**, 1.0 |
-| **As kept,** with one place at least | Its own | 0.8, **2.6**, 0.6, 0.7 |
+| With one place at least | Its own | 0.8, **2.6**, 0.6, 0.7 |
+| **As kept,** yielding only to frequent senders | Shared | 0.5, 1.0 |
 
-Three of the four waits of 1.7 to 1.9 s were refusals in the backlog's first seconds, followed by the sender's rest. None of the last four runs refused a live request beside the backlog.
-In the one of 2.6 s, the live load alone took 70% of the core. Answers then took 0.3 to 0.4 s for the backlog's first 6 s, with one long body in flight, while its 1,200 connections opened. **So 1 s is met in three runs of four.**
+Three of the four waits of 1.7 to 1.9 s were refusals in the backlog's first seconds, followed by the sender's rest. None of the last six runs refused a live request beside the backlog.
+In the one of 2.6 s, the live load alone took 70% of the core. Answers then took 0.3 to 0.4 s for the backlog's first 6 s, with one long body in flight, while its 1,200 connections opened. **So 1 s is met in five of those six.**
 On shared cores the live load alone can fill what is left of the core, and the script's generator is starved too. Leaving long bodies no place at all showed no gain, and could starve them, so it was taken out.
 
 **The cost:** the backlog drains more slowly. It had not ended after 30 s, against 25 and 28 s before, when it took that capacity from the live senders.
+
+**My first rule made bug 380 worse.** In its script, senders that have caught up send one short body a second. Those were over an eighth of the work, so the backlog got one body at a time, in turns too small to be efficient.
+Long bodies now yield only while short ones come at least 1.5 times a second on a connection. These ran in pairs on shared cores:
+
+| Thousands saved a second, from 30 to 70 s after the spike began | With the rule | Without any |
+|---|---|---|
+| The first rule | 133 | 187 |
+| As kept | 213 | 215 |
+
+That script still failed in all five runs, on cores that never reached the 272,000 a second that it needs for long. From its 80th second, answers took over a second with or without the rule, which I did not trace.
 
 **Not covered:** a backlog in bodies of up to 64 KiB. By size, rate and token it looks like more live senders, so it shares their window.
 
@@ -96,7 +107,7 @@ Readers are paced by the node's [lost time](lost-time.md), so `http/core_wait.py
 | The five tests of bugs 111, 113, 115 and 117, twice | All passed | All passed |
 | History check 11205 | **Failed:** 1 request unanswered | **Failed:** 20 unanswered, and too many handovers in a flood of events |
 
-So this change has no measured gain in floods, and those bugs stay open. Neither run of the check had a wrong answer or a late 429. In the second, the flooding client was itself starved:
+Seed 11301, under TLS, passed once afterwards. So this change has no measured gain in floods, and those bugs stay open. Neither run of the check had a wrong answer or a late 429. In the second, the flooding client was itself starved:
 it sent nothing for seconds, and gave up on requests that the nodes had held for at most 1.13 s. Both runs had 10 to 15 changes of leader in a flood of events, which I did not trace.
 
 ## Counting the controls
@@ -106,9 +117,9 @@ The files are those in [the table](../docs/architecture.md#controls-of-load), an
 | | Files | Constants |
 |---|---|---|
 | 0.6.0 | 27 | 139 |
-| Now | 25 | 129 |
+| Now | 25 | 130 |
 
-With `ingest/endpoint.py`, `ingest/deadlines.py` and `http/server.py`, those are 152 and 140 constants. One more has moved to `gateway/readers.py`. Five of those that went were only duplicates.
+With `ingest/endpoint.py`, `ingest/deadlines.py` and `http/server.py`, those are 152 and 141 constants. One more has moved to `gateway/readers.py`. Five of those that went were only duplicates.
 
 The figure of 163 in the plan came from another count, whose method I don't have.
 

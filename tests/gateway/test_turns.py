@@ -138,3 +138,13 @@ def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_sl
     dispatcher.offer([PartitionBatch(owner, chunks[0])], 1)
     dispatcher.waive_credit(is_short_of_cpu, now := 1 + own_s)
     assert dispatcher.lacks_credit(chunks[0], now) == (0 in dispatcher.allowances(now)) == is_refused
+
+
+@pytest.mark.parametrize(("senders", "least_bodies"), [(50, 1), (200, 2)], ids=["four a second", "one a second"])
+def test_long_bodies_yield_only_to_senders_that_have_little_time_for_an_answer(senders, least_bodies):
+    window, connections = Window(), cycle(range(senders))
+    for turn in range(100):
+        window.finish(100_000)
+        window.note_senders(islice(connections, 10), turn / 20)
+        window.update(turn / 20, turn / 20)
+    assert window.for_bulk[1] == least_bodies

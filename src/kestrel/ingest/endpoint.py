@@ -254,7 +254,9 @@ class Ingest:
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
         is_dear |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
-        is_dear &= not (self.bulk.has_waiting or self.bulk.is_overloaded(now))  # That load is not the live senders'.
+        if self.bulk.has_waiting or self.bulk.is_overloaded(now):
+            is_dear = False  # That load is not the live senders'.
+            self._window.note_senders([each.head.sender.connection for each in (*taken, *exchanges)], now)
         if self._has_seen_wait:
             exchanges = list(map(with_deadline, exchanges, arrived))
             taken = [with_deadline(exchange, b"") for exchange in taken]  # `start_group` replaces their refusal.

@@ -6,6 +6,7 @@ come from disks or the network, and the window opens. See `journal/front-overloa
 """
 
 import math
+from collections.abc import Iterable
 
 from kestrel.limits import MIB
 
@@ -16,6 +17,8 @@ MOST_IN_A_TURN = 2 * LEAST_WORK
 LIVE_SHARE = 1 / 8
 """While short bodies are this share of the work, long ones get as little as half the window, and no floor. An ad
 server has one request in flight and 0.25 s for it, so behind a longer queue it would fall behind without end."""
+HURRIED_PER_S = 1.5
+"""Senders with fewer requests a second have time for a longer queue. Yielding to them would only slow a backlog."""
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 _MOST_OPENING = 16
@@ -38,6 +41,17 @@ class Window:
         self._updated_at = -math.inf
         self._waiting = self._waited_s = 0.0
         self._finished = self._live_finished = 0
+        self._senders: list[int] = []
+        self._listed_from = self._patient_until = -math.inf
+
+    def note_senders(self, connections: Iterable[int], now: float) -> None:
+        """Those of a turn's short bodies, while long ones are being refused or wait."""
+        if now >= self._listed_from + 1:
+            if now < self._listed_from + 2:
+                is_patient = len(self._senders) < HURRIED_PER_S * len({*self._senders})
+                self._patient_until = now + 2 * is_patient
+            self._senders, self._listed_from = [], now
+        self._senders += connections
 
     def finish(self, work: int) -> None:
         self.inflight -= work
@@ -76,7 +90,8 @@ class Window:
 
         With two, one body is decoded while the other is saved.
         """
-        if self.is_short_of_cpu and self._live_rate > LIVE_SHARE * self._rate:
+        is_hurried = self._updated_at > self._patient_until
+        if is_hurried and self.is_short_of_cpu and self._live_rate > LIVE_SHARE * self._rate:
             opening = min(2, max(1, self._busy**-_OPENING / 2))  # Long bodies may be live too, while there is room.
             return self._rate * (TARGET_S / 2 * opening + self.travel_s) - self.inflight, 1
         return max(LEAST_WORK, self._size(2)) - self.inflight, 2
