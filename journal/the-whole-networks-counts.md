@@ -67,6 +67,19 @@ leading node, as other streams have, is the next step.
 So 90 days met their aim in every run. The other two aims are neither met nor refuted: the run without readers was itself six times over the limit. The
 history had only 25 s of the load spread over 90 days. Joining a day's parts from six partitions takes the gateway about 20 ms of CPU time.
 
+A later run had 16 cores to itself, for five nodes and the generator, at a load average of 45. It carried 399,500 events/s for 40 s, with ten readers:
+
+| | p50 | p99 | Worst |
+|---|---|---|---|
+| The network's stream | 0.13 | 0.24 | 0.30 |
+| Other streams | 0.13 | 0.23 | 0.29 |
+| A day by minute | 0.13 | | 0.24 |
+| 90 days by day | 0.08 | | 0.13 |
+| The same, with the top 100 | 0.42 | | 0.56 |
+
+So the stream met its aim, and a day by minute met it only at the median. The run without readers was cut off by its time limit, so their cost to others was not measured.
+On shared cores at a load of 71, a quarter of that load gave a p99 of 0.98 s, and 0.66 s for a day at the median.
+
 ## Under faults
 
 The history check passed with seed 63: 150 s, nine faults, 563 reads and 4,403 messages of the network, 35 of them stale. Seed 64, with `--spread`, found
