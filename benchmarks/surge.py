@@ -26,7 +26,8 @@ def loops_s(folder: Path) -> list[float]:
     """The CPU time of each node's main thread."""
     try:
         nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
-        return [sum(psutil.Process(node["pid"]).threads()[0][1:]) for node in nodes]
+        pids = [node["pid"] for node in nodes]
+        return [sum(each[1:]) for pid in pids for each in psutil.Process(pid).threads() if each.id == pid]
     except (OSError, psutil.Error):
         return []
 

@@ -175,6 +175,8 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Events outside a stripe's share](events-outside-a-share.md)
 - [Spreading by load](spreading-by-load.md)
 - [Spreading by default](spreading-by-default.md)
+- [Growing with no operator](growing-with-no-operator.md)
+- [Rounds that don't wait for the slowest stripe](rounds-without-the-slowest.md)
 - [A spread cluster on many machines](growth-on-many-machines.md)
 
 ## CPU and memory

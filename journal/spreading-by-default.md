@@ -2,6 +2,8 @@
 
 **Problem.** [Spreading by load](spreading-by-load.md) was off, because it had spread partitions needlessly, and had perhaps made a full cluster worse. So a cluster could not grow without an operator.
 
+It was switched off again for 0.6.0. [Growing with no operator](growing-with-no-operator.md) has what followed.
+
 ## The questions
 
 On 32 cores a spread partition carries about 2 million events/s, and then the cores run out. Three questions therefore need separate machines:
