@@ -4,7 +4,7 @@
 
 Capacity under TLS must reach 1.4 times 0.6.0's, and [slow machines](lost-time.md) need loops with room. Messages, the log's protocol, its writing and the live folds
 were 3,100 of 7,650 ns an event, and a third fold had just been added. The aim was to halve them. **That is missed.** A loop with idle cores beside it is 9% lighter, and a
-saturated node does an estimated 6% less work for each event.
+saturated cluster gains between nothing and 5%, which these runs don't resolve.
 
 All figures are from a virtual machine of family 25 with OpenSSL 3.0. Its load average was 60 to 140, which made even reserved cores up to 1.7 times slower. Each run was made once
 unless it says otherwise. Every count was right.
@@ -79,8 +79,18 @@ A second pair had that rule, and the day's other changes. No leader moved in it.
 | Saved, thousands a second | 229; 225 | 222; 229 |
 | Freshness p99, s | 1.4; 2.2 | 2.1; 2.6 |
 
-**So the gain is not shown on the whole.** It rests on the profile, where a fold is 420 ns. Both pairs had a bar of 30% free. Steps count as free, so a full machine still showed about 25%, and
-I suspect that folds were dropped late. The bar is now 40%.
+Both pairs had a bar of 30% free. Steps count as free, so a full machine still showed about 25%, and I suspect that folds were dropped late. The third pair has today's 40%, and no leader moved in it either.
+
+| 215,000 events/s offered | Three folds | Two |
+|---|---|---|
+| Kestrel's C, as a share of the nodes' samples | 15.8, 16.3% | 14.1, 13.5% |
+| The whole cluster, ns an event | 7,760; 8,884 | 7,768; 8,482 |
+| The nodes' memory, MiB | 1,486; 1,558 | 1,304; 1,295 |
+| Saved, thousands a second | 215; 206 | 214; 214 |
+| Freshness p99, s | 0.64; 2.1 | 0.70; 1.3 |
+
+**The memory falls by 12 to 17%, but the gain in CPU is not resolved:** 0 and 4.5% here. The profile, where a fold is 420 ns, had promised 4%. Freshness was worse with two folds in five of the six comparisons,
+which I can't explain; runs of one version differ as much. A capacity run of 90 s on idle cores should decide whether this stays.
 
 ### One buffer for all peers' bytes
 
@@ -123,5 +133,5 @@ A third fold is thus 0.45 GiB for each 100,000 events/s, and the sizing guide no
 ## Checks
 
 - Six seeds of the simulator's faults run with every group of events sent through the thread's path.
-- `checks.history --seed 1500 --tls`, on four nodes with kills, pauses and power cuts, on a copy in which groups of 32 events went to the thread and saturation came and went every 15 s: every promise held.
+- `checks.history --seed 1500 --tls`, on four nodes with kills, pauses and power cuts, on a copy in which groups of 32 events went to the thread and saturation came and went every 15 s: every promise held. So it did with `--seed 1501 --spread`, kills and pauses. Two of that run's recoveries took 35 s, with folds that took 10 s to build on starved cores. It had no control.
 - The unpacker's long calls now give up the lock. 384 seeds of the fuzzer passed under AddressSanitizer and UBSan.
