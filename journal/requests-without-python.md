@@ -55,6 +55,16 @@ The control is the commit before this work.
 
 The second run was 8% cheaper even with its threads, which I put down to noise. So the thread takes about a sixth off the loop. Capacity itself was not timed for this work alone.
 
+Other shapes, as pairs on two cores each, once each and not swapped, with every count right. Figures are µs an event in all processes; freshness p99 in ms. None of these clusters was at its capacity.
+
+| | Control | With this work | 0.6.0, in a quieter minute | All of 0.7.0 so far, beside it |
+|---|---|---|---|---|
+| 45,000 events/s of 1.2 KB | 39.3; 364 | 37.0; 741 | 34.8; 247 | 36.8; 399 |
+| 14,000 events/s, two a request | 86.9; 237 | 82.8; 267 | 68.4; 153 | 73.7; 219 |
+
+So this work saves about 5% in both, which is near what such a pair resolves. **The whole release cost 6 to 8% more than 0.6.0 at these points, so nothing here shows the target of 1.25 times.**
+I did not trace that, nor why freshness was worse in all four pairs. The release also folds on all three replicas.
+
 An earlier pair, at a load of 70, gave no result: its 4 s for settling ended before all late events were saved.
 
 With every pass forced onto a thread, `tests/gateway` passed, and so did one history check under TLS (seed 1490, 90 s, 3,000 events/s, five kills, pauses and power cuts).
