@@ -1,14 +1,15 @@
 # Cheaper readers
 
 **Problem.** At capacity, streams and queries took 1,340 ns for each event: half a core of three, which doesn't shrink with the rate.
-The aim was a third of that, and a lighter loop. **The aim is missed.** By the levers below, about a fifth of the stage has gone, with its checks.
+The aim was a third of that, and a lighter loop. **The aim is missed.** Python calls fell by a fifth and bundles between nodes by over a quarter, but **no gain in total CPU was shown.**
+Work has mostly moved from the nodes' loops to the serving processes.
 
 ## Method
 
 Two clusters of three nodes ran at once under TLS, on two cores each. Each had 60,000 events/s with late ones, 2,000 streams and 100 queries a second.
 Strain was held at 1, so streams got a message every 600 ms, as they do at capacity. Figures are ms of CPU a second, over 15 s. Stack samples divide them.
 The machine's load average was 60 to 100, which made even these cores about 1.7 times slower. The two sides of a pair differ by about 5% with the same code.
-**Each lever had one pair, not swapped,** so only the counts are firm. No capacity point was run.
+**Each single lever had one pair, not swapped,** so only the counts are firm. No capacity point was run.
 
 ## Where it went
 
@@ -34,6 +35,24 @@ I had expected streams to be most of it. Queries are half: one costs as much as 
 | One watermark for fetches that come together | It was a quarter of a fetch's drafting. Not timed, since three gateways' fetches seldom come together. | | Kept |
 | Old messages in the relay's one pass | Past capacity every message was over a second old, and was written by itself. Not timed. | A pause of 0.5 s within a pass of 2 ms can end its connections | Kept |
 | Gathering a strained gateway's reads for 200 ms | 1,433 to 1,369 in all | A query's median went from 37 to 210 ms, and freshness from 449 to 497 | Dropped: `experiments/readers/gathering.patch`, on `03cec719` |
+
+### Together
+
+The levers of counts' streams and queries, except that for old messages, beside the same tree without them. The confirmation by entries was forced on. Counts are of 2 s.
+
+| | Nodes | Serving processes | Sum | Python calls a second | Bundles a second |
+|---|---|---|---|---|---|
+| Without | 996 | 178 | 1,174 | 422,000 | 316 |
+| With | 916 | 234 | 1,150 | 340,000 | 226 |
+| Swapped, without | 605 | 178 | 783 | 290,000 | 112 |
+| Swapped, with | 662 | 220 | 882 | 242,000 | 60 |
+
+In the swapped pair both clusters took only a quarter of the requests while calls were counted, for a cause that I did not find. It is 13% worse with the changes, and I can't rule out that this is real.
+Counts of events were not checked in these four runs. Two things ate the streams' gain:
+
+- Two fifths of the queries had been answered in the nodes. Through the relay and a serving process they cost more. To undo that, let a receipt set `_reads_to_stay` again in `http/connection.py`.
+- A read that waits for an entry outlasts timers that it used to beat. Rounds of fetches rose from 62 to 105 a second, since a round that finds a fetch unanswered asks for another in 25 ms.
+  That would be the next thing to mend, with the timers of `Leaders._attempt` and `_hedged`.
 
 ### The next entry as a check
 
