@@ -161,6 +161,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 
 - [The control plane](control-plane.md)
 - [Slow machines](slow-machines.md)
+- [Lost time: moving work off a half-slow machine](lost-time.md)
 - [The slowest leader](the-slowest-leader.md)
 - [Where the seconds of a fault go](seconds-of-a-fault.md)
 - [Scaling over separate machines](scaling.md)

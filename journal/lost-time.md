@@ -62,9 +62,46 @@ The longest phase was usually the new term's first commit, and not the swap, so 
 - With stalls of 0.6 s on all machines, an heir looked well between two of them. Stalls are now remembered for 10 s.
 - Equal weights for both followers made a new cluster's placement uneven, so the first plans keep the old weights.
 
-## The next bottleneck
+## The next bottleneck, after the first version
 
 1. **Recovered nodes stay half idle.** They were 45 to 60% busy while stand-ins were at 85 to 94%. They have neither leaders nor senders, and a dismissed sender lands anywhere. Handing a log back after a few seconds would return about 12% of a loop.
 2. **A slow node stays full without leading,** at 30 to 45% busy and waits of 10 to 60 ms. It still folds three logs, which I estimate at 15% of a core. A follower that put off folding while it is slow could keep its senders.
    It needs a bound on its lag, a paced catch-up, and to say that it isn't warm. A cheap follower that applies the leader's verdicts would need those in `Append`, and to judge the uncommitted tail itself.
 3. **Commits wait for followers' loops:** 20 ms on average when quiet, 30 under noise, and about 50 at 1.4 million. A sender has 250 ms for a request, so a backlog then never shrinks.
+
+## The second version
+
+**The target is still missed, as far as I could measure (bug 1470).** Only two of eleven full-size runs had a quiet host, and both were of a variant that was then dropped.
+The final code, with the lighter loops that came meanwhile, has no run on a quiet host. No change below was timed by itself.
+
+| Change | Why | Evidence |
+|---|---|---|
+| A stand-in hands back after 2 s of health, and the plan ignores it for a minute | Recovered nodes idled. This replaces the coordinator's weighing of an earlier plan. | Logs went back 3 to 5 s after a spell on a quiet host. Runs had 0 or 1 new plans. |
+| An heir holds parts until it serves | A part that was sent back waited 50 to 100 ms for the next try. New stripes did this already. | A simulator test only |
+| The window is 0.35 s, in place of 0.5 | Senders' connections run out while a slow leader stays. | With 0.3 s, most heirs served 0.5 to 0.7 s into a spell, against 0.6 to 1.0 before. |
+| A loss must be three times the node's usual one | On an unsteady host each node has bad moments, and some heir looks well. | With no added noise, and 560 to 600 CPU-s withheld, 28 changes of leader became 1. Other code changed too. |
+| Waits for a core count as a share of the runnable time | Beside competing processes, a node looked well once its work had left. | A unit test only |
+| A failed trial counts for 80 s, doubling to 320, in place of 600 | Handing back causes more trials, and two of about 16 simulated seeds kept a warning or an uneven load. | 58 of 60 seeds now pass; see below. |
+| The shipped client avoids a gateway that dismissed it, for 10 s | It takes gateways in turn, so it came straight back. | A unit test only |
+
+All runs offered 1.4 million events/s, with seed 2 and 0.6.0's generator. Every count was right. Percentiles over 100 s mean that probes were given up.
+
+| Variant | Withheld, CPU-s | Saved, million/s | Freshness p99, s | The first spell's seconds | Generator's lag, s |
+|---|---|---|---|---|---|
+| Folds put off; senders leave while waits exceed 10 ms | 1 | 1.37 | 2.4 | 0.34 to 0.64 | 1.3 |
+| Folds put off; 30 ms | 4 | 1.23 | 6.9 | 0.43 to 0.97 | 4.5 |
+| No noise added; before and after the rule on usual losses | 560; 600 | 1.06; 1.28 | 148; 13 | | 0.2; 0.8 |
+| Seven runs of other variants | 336 to 699 | 0.62 to 0.92 | 20 to 192 | | 0.1 to 22 |
+
+- **Putting off a slow follower's fold failed** (`experiments/slow_followers_fold_later.patch`, up to 20 s). A recovered node was busy catching up just when it was needed as an heir. So one log stayed with its slow leader for over 2 s,
+  and heirs took 0.5 to 2.6 s to open. Both quiet runs fell behind at that moment. The patch does not tell the leader that the fold lags.
+- **Senders should leave.** With the bar at 30 ms most stayed, and p99 settled near 0.7 s. At 10 ms it settled at 0.36 s, with streams staying where they were. So streams were not made to leave.
+- **But they don't come back.** By the third spell, recovered gateways had 170 to 330 senders, and the others 740 to 810. A dismissed sender of the generator picks any gateway, so returning one takes eleven handshakes.
+  `experiments/recovered_gateways_ask_for_senders.patch` refilled them faster in one run, and at first no faster in another. Both hosts were too unsteady to show a gain, so it does not ship.
+- **A stall over 1.3 s feeds itself.** The generator's senders then probe gateways with new connections. I take its lag of 9 to 22 s in the worst runs for that, but did not trace it.
+- **Gateways shed events at 55 to 75% busy** on unsteady hosts. I did not find out whether that starts the collapse or follows it.
+- **A wrong guess:** three seconds of spinning would reveal a bad host. They showed 0.5 to 2% withheld, before runs that lost 600 CPU-s.
+- The first spell used to begin about 0.7 s late, because the rig's helper processes had yet to start.
+
+Two things are untraced. At `2f4da877`, fleet seed 45 ends with one of three nodes leading nothing, after plans changed several times a second during a slow spell. Seed 5 ends with a surplus copy of a file.
+The meter subtracts the whole process's CPU time, so threads that now run beside the loop may hide some of a loss.
