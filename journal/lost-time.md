@@ -78,10 +78,10 @@ The final code, with the lighter loops that came meanwhile, has no run on a quie
 |---|---|---|
 | A stand-in hands back after 2 s of health, and the plan ignores it for a minute | Recovered nodes idled. This replaces the coordinator's weighing of an earlier plan. | Logs went back 3 to 5 s after a spell on a quiet host. Runs had 0 or 1 new plans. |
 | An heir holds parts until it serves | A part that was sent back waited 50 to 100 ms for the next try. New stripes did this already. | A simulator test only |
-| The window is 0.35 s, in place of 0.5 | Senders' connections run out while a slow leader stays. | With 0.3 s, most heirs served 0.5 to 0.7 s into a spell, against 0.6 to 1.0 before. |
+| The window is 0.35 s, in place of 0.5 | Senders' connections run out while a slow leader stays. | With 0.3 s, most heirs served 0.5 to 0.7 s into a later spell, against 0.6 to 1.0 before. |
 | A loss must be three times the node's usual one | On an unsteady host each node has bad moments, and some heir looks well. | With no added noise, and 560 to 600 CPU-s withheld, 28 changes of leader became 1. Other code changed too. |
 | Waits for a core count as a share of the runnable time | Beside competing processes, a node looked well once its work had left. | A unit test only |
-| A failed trial counts for 80 s, doubling to 320, in place of 600 | Handing back causes more trials, and two of about 16 simulated seeds kept a warning or an uneven load. | 58 of 60 seeds now pass; see below. |
+| A failed trial counts for 80 s, doubling to 320, in place of 600 | Handing back causes more trials, and two simulated seeds kept a warning or an uneven load. | 58 of 60 seeds now pass; see below. |
 | The shipped client avoids a gateway that dismissed it, for 10 s | It takes gateways in turn, so it came straight back. | A unit test only |
 
 All runs offered 1.4 million events/s, with seed 2 and 0.6.0's generator. Every count was right. Percentiles over 100 s mean that probes were given up.
