@@ -21,7 +21,7 @@ MOST_NODES = 18
 GONE_AFTER_S = 20
 WORKERS = (
     *("read", "stream", "step", "recount", "lists", "scan", "log", "compact", "audit", "replay", "breakdown"),
-    *("books", "spend", "series"),
+    *("books", "spend", "series", "rounds"),
 )
 SERVING = "kestrel.gateway.serving_process"
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
