@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -10,10 +11,12 @@ from kestrel.backup.folder import Folder
 from kestrel.backup.put_back import Restoration
 from kestrel.client import Access, AsyncClient
 from kestrel.client.transport import Request
+from kestrel.cluster.restore import CLOSED
 from tests.backup import story
 from tests.backup.story import DAY, FLAGS, RULES, refusal, run
 from tests.cluster import Cluster, event, wait_until
 from tests.serving.reading import MINUTE, Stream, ok, save, this_minute
+from tests.serving.test_process import Client, serving_process
 from tests.slowpath.test_audit_query import audit
 from tests.storage.waiting import flip
 
@@ -73,6 +76,25 @@ def test_readers_from_before_the_backup_go_on(old, new):
     assert old.late_cursor < ok(new.get("/v1/counts", old.query | {"after": old.early_cursor}))["cursor"] < 2**53
     assert ok(new.get(f"/v1/receipts/{old.early_receipt}")) == {"saved": True}
     wait_until(lambda: new.get("/v1/token", token=old.revoked["token"]).status == 401, "the revocation")
+
+
+def test_a_serving_process_judges_no_receipt_until_the_restore_has_ended(old, tmp_path):
+    """Bug 1600. A poll moves its connection to that process, which then answers receipts too."""
+
+    def ask(receipt):
+        wait_until(lambda: client.ask(client.poll()) and client.is_held_by(serving), "the connection to move")
+        return client.ask(client.poll().replace(client.poll().split()[1], f"/v1/receipts/{receipt}".encode()))
+
+    shutil.copy(old.cluster.dir / "secret", tmp_path)
+    with Cluster(tmp_path, *FLAGS, "--restoring") as cluster:
+        serving = serving_process(cluster)
+        with closing(Client(cluster, "a0")) as client:
+            status, problem = ask(old.early_receipt)
+        assert (status, problem["detail"]) == (503, CLOSED)
+        story.restore(cluster, old.folder)
+        with closing(Client(cluster, "a0")) as client:
+            assert wait_until(lambda: (answer := ask(old.early_receipt))[0] != 503 and answer) == (200, {"saved": True})
+            assert wait_until(lambda: (answer := ask(old.late_receipt))[0] != 503 and answer)[0] == 409
 
 
 def test_the_folder_serves_the_open_audit(old):

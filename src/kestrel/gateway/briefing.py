@@ -64,6 +64,8 @@ class Briefing(Struct, frozen=True):
     cluster: str = ""
     ancestors: tuple[str, ...] = ()
     """The ids of this cluster, and of those that it descends from. Receipts name them."""
+    closed: str = ""
+    """As `RestoreLock.closed`."""
 
 
 class Report(Struct, frozen=True):

@@ -143,6 +143,7 @@ class Readers:
             probation=probation,
             cluster=view.cluster.id,
             ancestors=self._node.restore_lock.source(),
+            closed=self._node.restore_lock.closed,
         )
 
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:

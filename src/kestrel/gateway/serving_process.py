@@ -16,7 +16,7 @@ from kestrel.gateway import child
 from kestrel.gateway.briefing import TRUSTED_S, Briefing, Report, Setup
 from kestrel.gateway.grants import GRANTS
 from kestrel.gateway.serving_metrics import running_totals
-from kestrel.http.api import Api
+from kestrel.http.api import Api, Endpoint
 from kestrel.http.handover import Handover
 from kestrel.http.outbox import Outbox
 from kestrel.http.server import Server
@@ -55,7 +55,7 @@ class BriefedView:
         self.settings, self.clock_bounds, self.level = briefing.settings, briefing.clock_bounds, briefing.level
         self.keyring.is_stale = lambda: briefing.has_old_secrets
         self.keyring.replace(briefing.secrets)
-        self.probation, self.ancestors = briefing.probation, briefing.ancestors
+        self.probation, self.ancestors, self.closed = briefing.probation, briefing.ancestors, briefing.closed
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked
         for ended in filter(is_stripe, self.routes.keys() - {route.partition for route in briefing.routes}):
@@ -90,6 +90,7 @@ class ServingProcess:
         )
         api.grants, api.clock_bounds = GRANTS, lambda: self.view.clock_bounds
         api.probation, api.read_clients = lambda: self.view.probation, self._read_clients
+        api.guards.append(self._refuse_receipts_while_closed)
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
         Receipts(self.view.keyring, self.leaders, first.cluster, lambda: self.view.ancestors).install(api)
@@ -123,6 +124,11 @@ class ServingProcess:
             return await self.network.call(self.origin.node, AskObjection(peer), str, HANDSHAKE_S)
         except (Unavailable, Overloaded) as error:
             return f"node {peer.node} can't be checked: {error}"
+
+    def _refuse_receipts_while_closed(self, endpoint: Endpoint) -> None:
+        """As the node does during a restore. Reads of counts are refused by their leader."""
+        if self.view.closed and endpoint.path.startswith("/v1/receipts/"):
+            raise Unavailable(self.view.closed)
 
     async def _read_clients(self, token_id: str) -> agencies.Clients:
         asked = agencies.AskClients(token_id)
