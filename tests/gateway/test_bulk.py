@@ -185,4 +185,4 @@ def test_under_tls_a_sender_is_turned_away_once_refused_bodies_have_cost_too_muc
     assert {answer.status for answer in answers} == {429} and len(stage.written[2]) == 3
     is_tls = request.node.callspec.params["stage"] == "tls"
     assert [answer.headers.get("connection") == "close" for answer in answers] == [False] * 4 + [is_tls]
-    assert [len(answer.json.get("refused", ())) for answer in answers] == [40, 40, 12, 12, 0]
+    assert [len(answer.json.get("refused", ())) for answer in answers] == [40, 40, 12, 12, 40]

@@ -20,7 +20,7 @@ OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
 WASTE_SHARE, MOST_WASTE, DEAR_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
 """Bodies that are read and then refused may come to this share of the work, apart from a burst of this size.
-Beyond that, the senders of dear ones are turned away, and their events are not counted."""
+Beyond that, the senders of dear ones are turned away."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -38,11 +38,6 @@ class Admission:
     @property
     def has_waiting(self) -> bool:
         return bool(self._fresh or self._overdue)
-
-    @property
-    def listed_bytes(self) -> int:
-        """The refusal of a longer body doesn't list its events."""
-        return DEAR_BYTES if self._waste == MOST_WASTE else limits.MIB
 
     def wait_s(self, now: float) -> float:
         """Of the oldest request that has been neither admitted nor refused."""

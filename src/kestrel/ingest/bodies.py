@@ -59,12 +59,12 @@ def is_junk(body: bytes, document: bool) -> bool:
     return (document and 8 * body.count(b",") > len(body)) or (10 if document else 48) * count_lines(body) > len(body)
 
 
-def refusals(requests: list[tuple[Exchange, bytes]], listed_bytes: int = MIB) -> list[Response]:
+def refusals(requests: list[tuple[Exchange, bytes]]) -> list[Response]:
     """Plain lines get the usual answer, with every index refused."""
     responses, refused, unlisted = [], 0, None
     for exchange, body in requests:
         is_lines = exchange.form is Form.LINES or (exchange.form is Form.UNSTATED and not is_document(exchange, body))
-        if is_lines and len(body) <= listed_bytes and (events := count_lines(body)) <= _MOST_LISTED:
+        if is_lines and len(body) <= MIB and (events := count_lines(body)) <= _MOST_LISTED:
             responses.append(_all_refused(events))
             refused += events
         elif unlisted is None:

@@ -287,8 +287,7 @@ class Ingest:
             self.release(places)
         self._send_turn(now)
         if refused := [each for each in refused if not is_answered(each[0])]:
-            refusals = bodies.refusals(refused, self._admission.listed_bytes)
-            self.batch.respond([exchange for exchange, _ in refused], refusals)
+            self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
         self._answer()
         period_s, has_waiting = self._linger.period_s, self._admission.has_waiting
         if has_waiting and self._window.is_short_of_cpu:
