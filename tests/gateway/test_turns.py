@@ -147,4 +147,4 @@ def test_long_bodies_yield_only_to_senders_that_have_little_time_for_an_answer(s
         window.finish(100_000)
         window.note_senders(islice(connections, 10), turn / 20)
         window.update(turn / 20, turn / 20)
-    assert window.for_bulk[1] == least_bodies
+    assert window.for_bulk(100 * limits.MIB)[1] == least_bodies

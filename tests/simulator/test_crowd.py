@@ -34,7 +34,7 @@ def test_the_wider_window_of_a_node_that_waits_for_its_core_does_not_swamp_the_l
 
 
 def a_window_for_all_that_fits_in_memory():
-    return patch.object(Window, "for_bulk", (256 * MIB, 2))
+    return patch.object(Window, "for_bulk", lambda *_: (256 * MIB, 2))
 
 
 def one_body_at_a_time():

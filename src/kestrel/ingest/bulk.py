@@ -33,12 +33,17 @@ class Bulk:
         self._waiting = FairQueue[tuple[Upload, int]]()
         self._places: dict[int, _Place] = {}
         """By connection."""
-        self._work = 0
+        self._work = self._waiting_work = 0
         self._refused_at = -math.inf
 
     @property
     def has_waiting(self) -> bool:
         return bool(self._waiting)
+
+    @property
+    def asked_work(self) -> int:
+        """Of the bodies that have a place, and of those that wait for one."""
+        return self._work + self._waiting_work
 
     def is_overloaded(self, now: float) -> bool:
         return now < self._refused_at + 2 * REFUSE_AFTER_S
@@ -46,6 +51,7 @@ class Bulk:
     def add(self, upload: Upload, work: int, now: float) -> None:
         origin, connection = upload.head.sender
         self._waiting.add((upload, work), work, now - upload.waited_s(), connection, origin)
+        self._waiting_work += work
 
     def admit(self, window: float, least_bodies: int, now: float) -> None:
         """Lets bodies in, lightest sender first, until their work fills the window and there are at least so many."""
@@ -61,6 +67,7 @@ class Bulk:
 
     def _admit_next(self, now: float, is_extra: bool = False) -> None:
         upload, work = self._waiting.take()
+        self._waiting_work -= work
         if upload.is_over or (self.is_overloaded(now) and upload.has_left()):
             refuse(upload)
         else:
@@ -78,7 +85,9 @@ class Bulk:
                 self.release(connection)
 
     def refuse_overdue(self, now: float, slack_s: float = 0.0) -> None:
-        for (upload, _), _ in self._waiting.older_than(now - patience_s(REFUSE_AFTER_S, len(self._waiting), slack_s)):
+        due_before = now - patience_s(REFUSE_AFTER_S, len(self._waiting), slack_s)
+        for (upload, work), _ in self._waiting.older_than(due_before):
+            self._waiting_work -= work
             self._refused_at = now
             refuse(upload)
 

@@ -182,7 +182,7 @@ class Ingest:
 
     def _admit_bulk(self) -> None:
         """While live events wait, one body at a time must do."""
-        window, least_bodies = (0, 1) if self._admission.has_waiting else self._window.for_bulk
+        window, least_bodies = (0, 1) if self._admission.has_waiting else self._window.for_bulk(self.bulk.asked_work)
         self.bulk.admit(window, least_bodies, self._clock())
 
     def release(self, connections: list[int]) -> None:

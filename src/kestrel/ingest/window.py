@@ -15,7 +15,7 @@ LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
 MOST_IN_A_TURN = 2 * LEAST_WORK
 LIVE_SHARE = 1 / 8
-"""While short bodies are this share of the work, long ones get as little as half the window, and no floor. An ad
+"""While short bodies are this share of the work, a backlog gets as little as half the window, and no floor. An ad
 server has one request in flight and 0.25 s for it, so behind a longer queue it would fall behind without end."""
 HURRIED_PER_S = 1.5
 """Senders with fewer requests a second have time for a longer queue. Yielding to them would only slow a backlog."""
@@ -84,17 +84,18 @@ class Window:
         size = max(stretch * max(LEAST_WORK, self._size(1)), self._size(_MOST_OPENING))
         return min(MOST_IN_A_TURN, size - self.inflight)
 
-    @property
-    def for_bulk(self) -> tuple[float, int]:
+    def for_bulk(self, asked_work: int) -> tuple[float, int]:
         """Long bodies get what the others leave, and at least so many places.
 
-        With two, one body is decoded while the other is saved.
+        With two, one body is decoded while the other is saved. They yield further only if they are a backlog, which
+        asks for more than the whole window. Holding back a steady stream would turn it into one.
         """
+        size = max(LEAST_WORK, self._size(2))
         is_hurried = self._updated_at > self._patient_until
-        if is_hurried and self.is_short_of_cpu and self._live_rate > LIVE_SHARE * self._rate:
+        if asked_work > size and is_hurried and self.is_short_of_cpu and self._live_rate > LIVE_SHARE * self._rate:
             opening = min(2, max(1, self._busy**-_OPENING / 2))  # Long bodies may be live too, while there is room.
             return self._rate * (TARGET_S / 2 * opening + self.travel_s) - self.inflight, 1
-        return max(LEAST_WORK, self._size(2)) - self.inflight, 2
+        return size - self.inflight, 2
 
     def _size(self, most_opening: float) -> float:
         opening = 1 if self.replaces_credit else min(most_opening, max(0.1, self._busy) ** -_OPENING)
