@@ -115,7 +115,7 @@ and the pass has 16 sockets. Those three numbers are judgement, and were not tun
 **Resumption saves a node nothing,** since TLS 1.3 still exchanges keys. So nodes don't share ticket keys. But only a *queue* of over 16 was asked for P-256, and senders that leave a slow gateway come one by one.
 Now 16 within three seconds are a crowd too. Clients that prefer X25519 or P-256 are never asked, and gain nothing.
 
-My first version would have shut out for good a fleet that has only P-384, since its retries kept the rate up. Now one failure ends asking for the rate alone, until the node restarts.
+My first version would have shut out for good a fleet that has only P-384, since its retries kept the rate up. My second stopped asking after one failure. [Now none fails](bugs/bug-1582-client-without-p256.md).
 
 ### Left
 

@@ -1,6 +1,8 @@
 """A crowd of dear handshakes is asked for P-256, and nobody else is."""
 
+import contextlib
 import ssl
+import subprocess
 
 import pytest
 
@@ -8,7 +10,7 @@ from kestrel.cluster.config import TlsFiles
 from kestrel.http.api import Api
 from kestrel.http.key_exchange import KeyExchange
 from kestrel.net.certificates import Certificates, _handshake
-from tests.gateway.harness import running
+from tests.gateway.harness import eventually, running
 from tests.launch.certificates import issue, make_certificates
 
 
@@ -69,15 +71,27 @@ def test_asking_changes_no_other_setting(files):
         assert getattr(pinned, setting) == getattr(usual, setting)
 
 
-def test_a_client_without_p256_is_shut_out_only_once_for_connecting_often(files, monkeypatch):
-    monkeypatch.setattr("kestrel.http.handshakes._CROWDED_S", 600)
-    monkeypatch.setattr("kestrel.http.key_exchange._DEAR_S", 0)
-    (client := files.client_context()).set_ecdh_curve("secp384r1")
-    failed = []
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@pytest.mark.parametrize("first_bytes", [20, 1 << 14], ids=["a hello in two parts", "a whole hello"])
+def test_a_client_without_p256_connects_while_others_are_asked(files, monkeypatch, version, first_bytes):
+    """Bug 1582. TLS 1.2 wants the certificate's curve among the client's, so that is P-384 too."""
+    monkeypatch.setattr(KeyExchange, "choose", lambda exchange, _: exchange._pinned)
+    key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-384", "-nodes", "-keyout", files.key]
+    subprocess.run(["openssl", "req", "-x509", *key, "-subj", "/CN=n", "-out", files.cert], check=True)
+    client, up, down = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO(), ssl.MemoryBIO()
+    client.check_hostname, client.verify_mode, client.maximum_version = False, ssl.CERT_NONE, version
+    client.set_ecdh_curve("secp384r1")
+    session = client.wrap_bio(down, up)
     with running(Api(), tls=files.server_context()) as web:
-        for number in range(20):
-            try:
-                web.connect(client).call("GET", "/")
-            except OSError:
-                failed.append(number)
-    assert failed == [16]
+        link = web.connect().socket
+        with pytest.raises(ssl.SSLWantReadError):
+            session.do_handshake()
+        link.sendall(up.read(first_bytes))
+        eventually(lambda: web.do(lambda: any(each.session for each in web.server._handshakes._all)))
+        while not session.version():
+            link.sendall(up.read())
+            assert down.write(link.recv(1 << 16))
+            with contextlib.suppress(ssl.SSLWantReadError):
+                session.do_handshake()
+        link.sendall(up.read())
+        eventually(lambda: web.server.connections)

@@ -171,32 +171,41 @@ class Handshakes:
         """Call it for each new handshake. A crowd may wait together, or come one by one, as senders that move do."""
         if len(self._new) > _CROWD:  # It outlasts the queue, or dear handshakes would fill the time that was freed.
             self._crowded_until = now + _CROWDED_S
-        is_frequent = now < self._begun_at[0] + _CROWDED_S and not self._key_exchange.has_shut_out
+        is_frequent = now < self._begun_at[0] + _CROWDED_S
         self._begun_at.append(now)
         return is_frequent or now < self._crowded_until or self._is_overloaded()
 
+    def _shake_hands(self, handshake: _Handshake, received: bytes) -> tuple[bytes, bool]:
+        """A client that lacks P-256 must connect too. So a hello that gets no answer that way gets the usual groups."""
+        if handshake.session is None:
+            context, usual = self._key_exchange.choose(self._is_crowded(time.monotonic())), self._key_exchange.usual
+            if context is not usual:
+                handshake.context, handshake.session = context, Session(context, handshake.client)
+                with contextlib.suppress(ssl.SSLError):
+                    if (answer := handshake.session.shake_hands(received))[0]:
+                        return answer
+            handshake.context, handshake.session = usual, Session(usual, handshake.client)
+        return handshake.session.shake_hands(received)
+
     def _advance(self, handshake: _Handshake) -> None:
         client, loop = handshake.client, asyncio.get_running_loop()
-        context = handshake.context = handshake.context or self._key_exchange.choose(self._is_crowded(time.monotonic()))
-        session = handshake.session = handshake.session or Session(context, client)
         try:
             with contextlib.suppress(BlockingIOError):
                 if not handshake.unsent:
                     if not (received := client.recv(_READ_BYTES, socket.MSG_DONTWAIT)):
                         raise ConnectionResetError
                     before_s = time.thread_time()
-                    handshake.unsent, handshake.is_complete = session.shake_hands(received)
+                    handshake.unsent, handshake.is_complete = self._shake_hands(handshake, received)
                     handshake.cpu_s += time.thread_time() - before_s
                     handshake.is_answered |= len(handshake.unsent) > _RETRY_BYTES
                 sent = client.send(handshake.unsent, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
                 handshake.unsent = handshake.unsent[sent:]
-            if handshake.unsent or not handshake.is_complete:
+            context, session = handshake.context, handshake.session
+            if handshake.unsent or not (context and session and handshake.is_complete):
                 (loop.add_writer if handshake.unsent else loop.add_reader)(client.fileno(), self._wake, handshake)
                 return
             first = session.decrypt(b"")
-        except OSError as error:
-            if isinstance(error, ssl.SSLError) and not handshake.is_answered:
-                self._key_exchange.note_failure(context)
+        except OSError:
             self._drop(handshake)
             return
         self._all.remove(handshake)

@@ -18,24 +18,19 @@ _WEIGHT = 1 / 16
 
 class KeyExchange:
     def __init__(self, usual: ssl.SSLContext) -> None:
-        self._usual, self._pinned = usual, _pinned_to_p256(usual) if _allows_p256(usual) else usual
+        self.usual, self._pinned = usual, _pinned_to_p256(usual) if _allows_p256(usual) else usual
         self.costs_s = {usual: 0.0, self._pinned: 0.0}
         """What each context's recent handshakes took."""
-        self.has_shut_out = False
-        """A client that was asked has failed. It may lack P-256, and its retries must not keep a crowd going."""
 
     def choose(self, is_crowded: bool) -> ssl.SSLContext:
         """Asking costs a round trip, and gains nothing if the certificate's key is what makes handshakes dear."""
-        is_worthwhile = self.costs_s[self._usual] > max(_DEAR_S, 2 * self.costs_s[self._pinned])
-        return self._pinned if is_crowded and is_worthwhile else self._usual
+        is_worthwhile = self.costs_s[self.usual] > max(_DEAR_S, 2 * self.costs_s[self._pinned])
+        return self._pinned if is_crowded and is_worthwhile else self.usual
 
     def note(self, context: ssl.SSLContext, cpu_s: float) -> None:
         """After a whole handshake. The cost of asking is slowly forgotten, so that it is tried again."""
         self.costs_s[self._pinned] *= 1 - _WEIGHT**2
         self.costs_s[context] += _WEIGHT * (min(cpu_s, _DEAREST_S) - self.costs_s[context])
-
-    def note_failure(self, context: ssl.SSLContext) -> None:
-        self.has_shut_out |= context is not self._usual
 
 
 def _allows_p256(server: ssl.SSLContext) -> bool:
