@@ -163,6 +163,19 @@ def test_what_does_not_fit_is_left_undecoded_or_unread(crowd, wake):
     assert read(poller, senders, wake)[1].keys() == {*senders} - {*decoded, *whole}
 
 
+def test_requests_are_listed_in_the_order_of_their_events_whichever_way_each_is_decrypted(contexts, wake, monkeypatch):
+    """Bug 1583. A session stays with Python if OpenSSL lacks the memory to attach it."""
+    with contextlib.ExitStack() as cleanup, select.epoll() as poller:
+        senders, router, is_native = [], Router(1), tls.IS_NATIVE
+        for number in range(4):
+            monkeypatch.setattr(tls, "IS_NATIVE", is_native and number % 2 == 1)
+            senders.append(each := Sender(contexts, cleanup))
+            poller.register(each.descriptor, select.EPOLLIN | select.EPOLLET)
+            each.theirs.sendall(each.on_the_wire(post(ndjson(event(str(number))))))
+        listed = [str(senders.index(each)) for each in read(poller, senders, wake, router, 1 << 30)[0]]
+    assert router.drain_columns()[0].to_arrow()["id"].to_pylist() == listed and len(listed) == 4
+
+
 def test_a_router_that_is_lent_to_a_thread_refuses_other_use():
     router = Router(3)
     lent = router.lend()

@@ -299,8 +299,10 @@ static PyObject *finish(PyObject *module, PyObject *capsule) {
     Pass *pass = PyCapsule_GetPointer(capsule, "pass");
     if (!pass) return NULL;
     join(pass);
-    for (Slot *slot = pass->slots; slot < pass->slots + pass->count; slot++)
-        if (!(pass->senders ? hand_in : note_sent)(pass, slot)) return NULL;
+    /* Requests must be listed in the order of their events, and those with slow TLS are only decoded now. */
+    for (int is_slow = 0; is_slow < 2; is_slow++)
+        for (Slot *slot = pass->slots; slot < pass->slots + pass->count; slot++)
+            if (has_slow_tls(slot) == is_slow && !(pass->senders ? hand_in : note_sent)(pass, slot)) return NULL;
     give_back(pass);
     Py_CLEAR(pass->lines);
     return Py_NewRef(pass->left);
