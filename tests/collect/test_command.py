@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from kestrel.client import diskqueue
 from kestrel.collect import worker
 from kestrel.collect.figures import Figures
 from kestrel.collect.repeats import Repeats
@@ -145,6 +146,16 @@ def test_the_memory_of_repeats_holds_a_full_queue_and_mistakes_no_ticket_for_ano
         repeats.add(each)
     assert all(each in repeats for each in digests) and digest(ip="another", seen=2) in repeats
     assert not any(digest(**{name: "another"}) in repeats for name in use)
+
+
+@pytest.mark.parametrize(("folder", "is_known"), [("0/fresh", True), ("12/retries", True), ("0.old/fresh", False)])
+def test_a_start_remembers_only_the_tickets_that_a_worker_will_send(tmp_path, folder, is_known):
+    """Bug 1584."""
+    event = json.dumps({"id": "1", "type": "click", "advertiser": "a", "campaign": "c", "time": 1}).encode()
+    (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / folder / f"1{diskqueue.SUFFIX}").write_bytes(diskqueue.HEADER + diskqueue.lines_of([event]))
+    (repeats := Repeats(0)).add_queued(tmp_path)
+    assert (repeats.digest(event) in repeats) == is_known
 
 
 @pytest.mark.parametrize("language", ["python", "js", "go"])

@@ -64,7 +64,8 @@ class Repeats:
         """Adds what an earlier run has left. It syncs each file, since that run may have been killed before it did."""
         left, paths = READ_AT_START, {}
         for path in queue_dir.glob(f"*/*/*{diskqueue.SUFFIX}"):
-            if path.parent.name != "kept":  # The cluster has saved those.
+            # The cluster has saved what is kept, and no worker sends a folder that someone has renamed or copied.
+            if path.parent.name != "kept" and path.parent.parent.name.isdecimal():
                 with suppress(OSError):
                     paths[path] = path.stat().st_mtime
         for path in sorted(paths, key=paths.__getitem__, reverse=True):
