@@ -40,7 +40,7 @@ SHAPES = {
     "tiny": "--batch 2 --senders 3000",
 }
 _RUN = "--history 0 --no-replay --warm-up 10s --settle 25s --give-up 3s"
-_LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 20
+_LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 35
 _START_S = 60
 
 
