@@ -9,16 +9,18 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec.structs import replace
 
+from kestrel.counting.epoch import Rules
 from kestrel.errors import JobKilled
 from kestrel.partition.intake import Submission
 from kestrel.partition.submit import Part
 from kestrel.stripes import adding, gathering, reporting
+from tests.simulator.analyst import Analyst
 from tests.simulator.process import Session
 from tests.simulator.run import simulate
 from tests.simulator.serving import Poller
 from tests.simulator.test_hard_times import jobs_go_through
 from tests.simulator.test_named_failures import SEED
-from tests.simulator.test_stripes import SpreadScene, changing_rules
+from tests.simulator.test_stripes import PATIENCE_S, SpreadScene, changing_rules
 
 
 def test_events_that_a_stripe_holds_when_it_is_asked_are_in_that_round(monkeypatch):
@@ -145,6 +147,24 @@ def test_windows_close_and_as_of_moves_although_some_stripe_is_always_late():
             await scene.send(*"abcdefghijklmnop")
             await scene.end_with(16)
             assert world.true_ms() - scene.timeline.as_of < 3000
+
+    simulate(SEED, story)
+
+
+def test_a_late_answer_that_was_counted_under_earlier_rules_is_not_logged():
+    async def story(world):
+        await (scene := SpreadScene(world)).spread(3)
+        await scene.send("first")
+        Analyst(world).create(rules=Rules(block_publishers=("p1",)))
+        with delaying({scene.timeline.spread.stripes[0].number: 0.8}):
+            async with asyncio.timeout(PATIENCE_S):
+                sent = 1
+                while scene.timeline.in_force.number < 2:
+                    await scene.send(*map(str, range(sent, sent := sent + 8)))
+                    await asyncio.sleep(0.2)
+        await asyncio.sleep(1)
+        assert (await scene.window())[2] == 0
+        await scene.end_with(0)
 
     simulate(SEED, story)
 
