@@ -43,6 +43,8 @@ Long bodies now yield only while short ones come at least 1.5 times a second on 
 
 That script still failed in all five runs, on cores that never reached the 272,000 a second that it needs for long. From its 80th second, answers took over a second with or without the rule, which I did not trace.
 
+Since then, long bodies yield [only if they are a backlog](bugs/bug-1581-steady-long-bodies-became-a-backlog.md). The runs above were made before that.
+
 **Not covered:** a backlog in bodies of up to 64 KiB. By size, rate and token it looks like more live senders, so it shares their window.
 
 ## A crowd's share of the capacity
@@ -53,7 +55,7 @@ A refusal of a long body costs about 105 µs, and one of 64 KB about 58 µs. Sav
 |---|---|
 | With over 100 waiting, a 429 comes after up to 0.775 s, less the loop's recent stalls, in place of 0.5 s | With bodies of 320 KB, 1,500 refusals a second against 2,160 |
 | That, and no look at the window for each head | Refusing fell from about 30% of the loop's samples to 17% |
-| In a lasting overload, a refused body over 16 KiB is not searched for its lines | 3.4% of the loop's samples |
+| In a lasting overload, a refused body over 16 KiB is not searched for its lines ([taken out again](bugs/bug-1580-refusals-without-lists.md)) | 3.4% of the loop's samples |
 | The window takes the greater of its opening and its doubling, not their product | The most in flight, as a mean over 2 s, fell from 17 to 11 MB. Its effect on throughput was within the noise. |
 
 `benchmarks.backlog --cores 1`, with the crowd beside a few senders on another core, once each. Two cores differed by up to a quarter with the same code, so these are rough.
@@ -108,7 +110,7 @@ Readers are paced by the node's [lost time](lost-time.md), so `http/core_wait.py
 | History check 11205 | **Failed:** 1 request unanswered | **Failed:** 20 unanswered, and too many handovers in a flood of events |
 
 Seed 11301, under TLS, passed once afterwards. So this change has no measured gain in floods, and those bugs stay open. Neither run of the check had a wrong answer or a late 429. In the second, the flooding client was itself starved:
-it sent nothing for seconds, and gave up on requests that the nodes had held for at most 1.13 s. Both runs had 10 to 15 changes of leader in a flood of events, which I did not trace.
+it sent nothing for seconds, and gave up on requests that the nodes had held for at most 1.13 s. Such requests were [traced later](bugs/bug-1585-admitted-too-late.md). Both runs had 10 to 15 changes of leader in a flood of events, which I did not trace.
 
 ## Counting the controls
 
