@@ -61,8 +61,9 @@ def test_large_rates_that_compress_well_are_not_read_by_the_worker_of_dashboards
 
 
 def test_long_bodies_of_short_requests_are_refused_unread(cluster):
-    for path in "invoices", "tokens", "settings", "secret/retire":
-        assert cluster.post(f"/v1/{path}", b" " * 20_000 + b"{}").status == 413
+    """A token's limit is higher, since an agency's may name 1,000 advertisers."""
+    for path, size in ("invoices", 20_000), ("tokens", limits.MIB), ("settings", 20_000), ("secret/retire", 20_000):
+        assert cluster.post(f"/v1/{path}", b" " * size + b"{}").status == 413
 
 
 def test_a_client_may_hang_up_at_any_moment(cluster, invoice):
