@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from kestrel.cluster.records import Member
 from kestrel.control.levelling import Disk, Leveller
-from kestrel.files import garbage, moves
+from kestrel.files import garbage, moves, transfer
 from kestrel.files.placement import Move, Offer
 from kestrel.timeline.files import FULL_ROWS
 from tests.storage.rig import TODAY
@@ -123,3 +123,28 @@ async def test_a_move_ends_when_a_holder_goes_and_the_giver_keeps_its_copy(rig, 
     released.set()
     await until(lambda: len(holders := rig.holders(archive)) == 3 and "c" not in holders)
     assert rig.holders(archive)[:2] == "ab"
+
+
+async def pause_a_move(rig, monkeypatch):
+    monkeypatch.setattr(transfer, "LAST_RESORT_TIMEOUT_S", 3600)  # About what a large archive gets.
+    rig.paused = True
+    move_once(rig)
+    await until(lambda: rig.nodes["d"].files.transfers._downloads)
+    rig.choose_move = lambda offer: None
+
+
+async def test_a_paused_move_does_not_hold_up_its_files_repair(rig, archive, monkeypatch):
+    """Bug 1570."""
+    await pause_a_move(rig, monkeypatch)
+    rig.states["c"] = "gone"
+    rig.voter("abe")
+    await until(lambda: "e" in rig.holders(archive) and not rig.missing_copies)
+
+
+async def test_a_paused_move_does_not_hold_up_a_drain_to_the_same_node(rig, archive, monkeypatch):
+    """Bug 1570."""
+    block = await rig.publish(rig.write())
+    await pause_a_move(rig, monkeypatch)
+    rig.states["c"] = "draining"
+    rig.voter("abd")
+    await until(lambda: rig.holders(block) == rig.holders(archive) == "abd")

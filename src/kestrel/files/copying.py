@@ -91,6 +91,10 @@ class Copier:
                     break
         return batch
 
+    def _is_awaited(self, batch: Batch) -> bool:
+        """Whether a drain or a repair needs the batch's nodes or files. Under load, a move may pause for an hour."""
+        return self._targets.is_draining or any(ref.name in self.misplaced[Urgency.REPAIR] for ref in batch)
+
     async def _copy(self, urgency: Urgency, batch: Batch) -> bool:
         shares: dict[str, list[FileRef]] = defaultdict(list)
         for ref, nodes in batch.items():
@@ -98,10 +102,17 @@ class Copier:
                 shares[name].append(ref)
         if any(move.is_pressing for ref in batch if (move := self._targets.moves.get(ref.name))):
             urgency = Urgency.NOW
-        elif any(map(self._targets.is_leaving_a_node, batch)):  # Under steady load, a drain would never end.
+        elif self._is_awaited(batch):
             urgency = Urgency.REPAIR
-        stores = (self._transfers.store_on(name, share, urgency) for name, share in shares.items())
-        verified = dict(zip(shares, await asyncio.gather(*stores), strict=True))
+        stores = {name: asyncio.create_task(self._transfers.store_on(name, shares[name], urgency)) for name in shares}
+        try:
+            while (await asyncio.wait(stores.values(), timeout=TICK_S))[1]:
+                if urgency is Urgency.MOVE and self._is_awaited(batch):
+                    return True  # Its files are taken up again, at the pace of repairs.
+        finally:
+            for store in stores.values():
+                store.cancel()
+        verified = {name: store.result() for name, store in stores.items()}
         self.not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}
         self.refusing.difference_update(shares)
         self.refusing.update(name for name in shares if not verified[name])

@@ -82,9 +82,10 @@ class Targets:
         nodes = {*ref.holders, move.taker}
         return len(nodes) == COPIES + 1 and all(map(nodes.isdisjoint, (self.gone, self.down, self._draining)))
 
-    def is_leaving_a_node(self, ref: FileRef) -> bool:
-        """Whether one of its holders is being drained."""
-        return not self._draining.isdisjoint(ref.holders)
+    @property
+    def is_draining(self) -> bool:
+        """Whether any node that holds the partition's files is being drained."""
+        return not self._draining.isdisjoint(self._catalog.holders)
 
     def stays_draft(self, ref: FileRef) -> bool:
         timeline = self._partition.timeline
