@@ -82,8 +82,8 @@ class Rig:
         path.write_bytes(os.urandom(size))
         return store.seal(name, kind, 1, day * DAY_MINUTES, day * DAY_MINUTES + 1)
 
-    async def publish(self, *refs):
-        refs = await self.nodes["a"].files.spread(refs, self.replica.route.nodes)
+    async def publish(self, *refs, nodes=()):
+        refs = await self.nodes["a"].files.spread(refs, nodes or self.replica.route.nodes)
         timeline = self.timeline
         timeline.apply(Entry(timeline.position + 1, 1, 0, False, b""))  # A cutover must archive something.
         assert await self.propose(Cutover(timeline.archived, timeline.position, 0, timeline.exact_until, 0, refs))

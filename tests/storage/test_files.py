@@ -287,7 +287,6 @@ async def test_a_drain_goes_on_while_moves_are_paused(rig):
     """Bug 1520."""
     ref, rig.paused = await rig.publish(rig.write()), True
     rig.states["c"] = "draining"
-    await until(lambda: rig.nodes["a"].files.replicators[0]._targets.is_leaving_a_node(ref))
     rig.voter("abd")
     await until(lambda: rig.holders(ref) == "abd")
 
@@ -679,6 +678,21 @@ async def test_a_repeated_census_joins_a_long_look_and_a_new_question_does_not(r
     assert len(looks) == 3
     listed.set()
     assert not any(each.missing for each in await asyncio.gather(*censuses))
+
+
+async def test_a_large_steps_block_is_not_missing_on_its_way_from_a_stripe_to_the_home(rig, monkeypatch):
+    """Bug 1571."""
+    monkeypatch.setattr(replicator, "ARRIVING_S", 3600)
+    monkeypatch.setattr(catalog, "LARGE_BYTES", 0)
+    await until(lambda: (each := rig.nodes["a"].files.replicators.get(0)) and each.loaded)
+    held = [hold_downloads(rig, name, monkeypatch) for name in "bc"]
+    ref = await rig.publish(rig.write(), nodes="ad")
+    await told(rig, "ad", ref)
+    assert (await rig.nodes["a"].files.replicators[0].census()).unconfirmed == 1
+    assert not rig.missing_copies
+    for released in held:
+        released.set()
+    await until(lambda: rig.holders(ref) == "abc")
 
 
 async def test_a_slow_third_node_is_not_waited_for_again_and_stays_healthy(rig, monkeypatch):

@@ -329,7 +329,10 @@ class FileReplicator:
         return short
 
     def _arriving(self) -> dict[str, float]:
-        """The new files that lack only a copy which a sound node is taking, with when they appeared."""
+        """The new files that lack only a copy which sound nodes are taking, with when they appeared.
+
+        A stripe's blocks have several takers, since they go on to its home's replicas.
+        """
         catalog, since = self._catalog, time.monotonic() - ARRIVING_S
         catalog.arriving = {name: at for name, at in catalog.arriving.items() if at > since}
         doubted = (name for name, holder in catalog.holders.items() if holder.doubted)
@@ -338,7 +341,7 @@ class FileReplicator:
             name: at
             for name, at in catalog.arriving.items()
             if (want := self._wanted.get(name)) and (ref := catalog.files.get(name))
-            if want.copies == len(want.takers) == 1 and unsound.isdisjoint((*want.takers, *ref.holders))
+            if want.copies == 1 and want.takers and unsound.isdisjoint((*want.takers, *ref.holders))
         }
 
     def _count_owed(self) -> None:
