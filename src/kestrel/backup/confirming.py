@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from kestrel.backup.host import Host
 from kestrel.cluster import holds
-from kestrel.epochs.describing import all_orders, describe
+from kestrel.epochs.describing import all_orders, describe_each
 from kestrel.errors import Unavailable
 from kestrel.http.messages import Forbidden, Request, Response, json_response
 
@@ -36,7 +36,8 @@ async def _require_orders_applied(node: Host) -> None:
 
     An order that had ended counts too, since a partition that has gone back must carry it out again.
     """
-    due = [order for order in await all_orders(node.view, to_describe=True) if order.activated and not order.expired]
-    for each in await describe(node, due):
+    _first, *orders = await all_orders(node.view, to_describe=True)
+    due = [order for order in orders if order.activated and not order.expired]
+    async for each in describe_each(node, due, authors=False, needs_answers=True):
         if each["state"] not in ("active", "cancelled", "paused"):
             raise Unavailable(f"epoch {each['epoch']} is not yet active: {each['waiting'] or 'it is being replayed'}")

@@ -55,7 +55,10 @@ async def describe(node: Host, some: Sequence[Order], authors: bool = False) -> 
     return [each async for each in describe_each(node, some, authors)]
 
 
-async def describe_each(node: Host, some: Sequence[Order], authors: bool) -> AsyncIterator[dict[str, Any]]:
+async def describe_each(
+    node: Host, some: Sequence[Order], authors: bool, needs_answers: bool = False
+) -> AsyncIterator[dict[str, Any]]:
+    """A silent partition is taken to have kept the orders that have ended. With `needs_answers`, it is an error."""
     silent: dict[int, Progress] = {}
 
     async def ask(partition: int, asked: list[tuple[int, bool, bool]]) -> list[Progress]:
@@ -63,6 +66,8 @@ async def describe_each(node: Host, some: Sequence[Order], authors: bool) -> Asy
             if partition not in silent:
                 return await node.leaders.call(partition, AskProgress(partition, asked), list[Progress], ASK_TIMEOUT_S)
         except Unavailable as error:
+            if needs_answers:
+                raise
             silent[partition] = Progress(waiting=str(error), answered=False)
         return [silent[partition]] * len(asked)
 
