@@ -199,7 +199,7 @@ def test_a_scattered_archive_comes_back_after_the_expired_files_were_deleted(tmp
     world.timeline.floor = day + floor
     delete_salvaged(world, *(file for file in merged if file.end <= day + floor))
     search = _search_for(world.timeline, lost, [])
-    assert ids(world, search) == (["b", "c"] if floor > 100 else ["a", "b", "c", "gone"])
+    assert ids(world, search) == (["b", "c"] if floor > 100 else ["a", "b", "c"])
     for file in (file for file in merged if file.end > day + floor):
         delete_salvaged(world, file)
         assert not ids(world, search)
@@ -230,6 +230,24 @@ def test_an_expired_archives_records_never_make_up_a_lost_ones_number(tmp_path, 
     search = _search_for(world.timeline, lost := rewrite.added[:1], [])
     assert not ids(world, search)
     merge_and_forget(world, lost)
+    assert ids(world, search) == ["b"]
+
+
+def test_nor_do_they_for_a_steps_archive_with_deferred_records(tmp_path):
+    """Bug 1573. Such an archive spans the positions of the step before, although it was never merged."""
+    world = World(tmp_path / "files", now=MIDNIGHT - 100)
+    world.send(event("a", MIDNIGHT - 200), event("x", MIDNIGHT - 105))
+    world.step(defers=True)
+    (between,) = (file for file in world.files("archive") if file != world.timeline.deferred.file)
+    deferred = world.timeline.deferred.file
+    world.send(event("b", MIDNIGHT - 104))
+    (lost,) = (file for file in world.step().files if file.kind == "archive")
+    salvage(world.store, 0, 1, [deferred.name, between.name])
+    world.timeline.floor = MIDNIGHT - 101
+    del world.timeline.files[between.name]
+    assert (search := _search_for(world.timeline, [lost], [])).start == between.end < lost.end
+    assert not ids(world, search)
+    merge_and_forget(world, [lost])
     assert ids(world, search) == ["b"]
 
 

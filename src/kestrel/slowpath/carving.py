@@ -60,11 +60,11 @@ class Search(Struct, frozen=True):
     def is_countable(self) -> bool:
         """Whether the right number of records proves that all are there.
 
-        A merged archive may span the positions of another that has expired and left the log. That one's records would
-        pass for its own.
+        An archive that was merged, or has deferred records, may span the positions of another that has expired and left
+        the log. That one's records would pass for its own.
         """
         has_expired = all(file.end <= self.start for file in self.lost)
-        return has_expired or not any(file.level and file.start < self.start for file in self.lost)
+        return has_expired or all(file.start >= self.start for file in self.lost)
 
     def is_covered_by(self, finds: Sequence["Carved"]) -> bool:
         """Whether descendants hold all the lost records that have not expired. Once some have, no number tells."""
