@@ -32,7 +32,9 @@ def overlapping(seed):
     spread = Background.spread_or_delete
 
     async def slowly(background, files, *rest):
-        if background.world.loop.time() < FAULTS_S and any(file.kind == "archive" for file in files):
+        if background.world.loop.time() >= FAULTS_S:
+            background.world.retires_slowly = False  # That delay is for each step, and here there are far more.
+        elif any(file.kind == "archive" for file in files):
             await asyncio.sleep(background.world.random.expovariate(0.7))
         return await spread(background, files, *rest)
 

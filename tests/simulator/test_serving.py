@@ -85,10 +85,11 @@ async def deposing(world):
 
 
 def test_a_deposed_leaders_feed_gives_no_answer_and_one_that_did_would_be_caught():
-    simulate(0, deposing, serving=True)
     with an_answer_from_a_deposed_leaders_feed(), pytest.raises(Broken, match=r"P\d"):
         for seed in range(40):
             simulate(seed, deposing, serving=True)
+    for each in range(seed + 1):  # Only the last is known to reach the case.
+        simulate(each, deposing, serving=True)
 
 
 @pytest.fixture

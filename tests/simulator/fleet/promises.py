@@ -12,6 +12,8 @@ from tests.simulator.oracle import Broken, require
 
 STILL_S = 25
 """Longer than the rest between two moves of a partition."""
+CACHED_S = 100
+"""A copy that a reader has fetched is collected within this time."""
 
 
 def listed_files(world):
@@ -46,9 +48,12 @@ def after_deletion(world, node, name):
         require(sound_copies(world, ref), "a node deleted the last copy of a file", node, name)
 
 
-def check_files(world):
+def check_files(world, cached_s=0):
+    """Surplus copies that readers fetched in the last `cached_s` are allowed."""
+    cached = {copy for copy, at in world.fetched.items() if at > world.loop.time() - cached_s}
     for ref in listed_files(world).values():
         copies = sound_copies(world, ref) & world.running().keys()
+        copies = {node for node in copies if node in ref.holders or (node, ref.name) not in cached}
         require(len(machines_of(world, copies & {*ref.holders})) == COPIES, "a file lacks copies", ref, copies)
         require(len(copies) == len(ref.holders) == COPIES, "a file has surplus copies", ref, copies)
         require(len(zones_of(world, copies)) == len(zones_of(world, world.running())), "copies share a zone", ref)
@@ -97,7 +102,8 @@ async def converges(world, saved=frozenset(), within_s=400, refused=frozenset())
             since = world.loop.time()
         try:
             check_placement(world)
-            check_files(world)
+            # Spot checks keep fetching files, so there may never be a moment without a copy of theirs.
+            check_files(world, CACHED_S if world.loop.time() > deadline else 0)
             status = await world.status()
             require(status.state == "healthy", "status reports trouble that doesn't exist", status.problems)
             require(world.loop.time() - since >= STILL_S, "placement doesn't come to rest", world.plans)

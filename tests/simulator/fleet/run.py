@@ -11,6 +11,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from kestrel.control.effort import Usage
+from kestrel.files.files import Files
 from kestrel.partition.shard import Shard
 from kestrel.storage.copies import Copies
 from kestrel.troubles import DutyState, Troubles
@@ -97,7 +98,7 @@ def _machine():
 
 
 def _observers():
-    apply, delete, note = Shard._apply_entry, Copies.delete, Troubles.note
+    apply, delete, download, note = Shard._apply_entry, Copies.delete, Files._download, Troubles.note
 
     def applied(partition, *group):
         apply(partition, *group)
@@ -111,12 +112,18 @@ def _observers():
             process.world.loop.call_soon(promises.after_deletion, process.world, process.name, name)
         return done
 
+    def fetching(files, ref):
+        process = OWNER.get()
+        process.world.fetched[process.name, ref.name] = process.world.loop.time()
+        return download(files, ref)
+
     def noted(troubles, duty, error):
         note(troubles, duty, error)
         if troubles.state_of(duty) is DutyState.FAILING and OWNER.get().alive:
             OWNER.get().world.fail(error)
 
     return {
+        "kestrel.files.files.Files._download": fetching,
         "kestrel.partition.shard.Shard._apply_entry": applied,
         "kestrel.storage.copies.Copies.delete": deleted,
         "kestrel.troubles.Troubles.note": noted,

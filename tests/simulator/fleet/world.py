@@ -45,6 +45,8 @@ class World:
         self.oracle, self.seen = self, Counter()
         self.hosts, self.processes = {}, {}
         self.cut_off, self.lost_zones, self.deleted = set(), set(), set()
+        self.fetched = {}
+        """By node and file, when a reader last fetched a copy."""
         self.delays_s = Counter()
         """What each machine's own link adds to a round trip."""
         self.wishes, self.spread_above, self.loop_s_per_byte = {}, None, 0.0
