@@ -41,7 +41,7 @@ The load was 60 to 90 on 16 cores.
 |---|---|---|---|---|
 | 1521 | 600 | 13 kills, pauses, emptied disks and flipped bits | 342; 1,276 | **Failed** `completion` and `substance`. With those delays the largest partition archived a steady 1,200 events/s, fewer than it got. |
 | 1521 | 1,500 | The same kinds | Not counted | Passed |
-| 1522, `--spread` | 500 | A pause and a kill amid resizes, and an emptied disk | 722; 761 | Passed. Recoveries took 43 to 91 s, which was not traced. |
+| 1522, `--spread` | 500 | A pause and a kill amid resizes, and an emptied disk | 722; 761 | Passed. Recoveries took 43 to 91 s ([bug 1571](bugs/bug-1570-steps-and-moves-checked.md)). |
 
 After the first run the two crowded nodes held 14 and 16 MiB of files, and the others 30 to 53.
 
