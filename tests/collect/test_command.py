@@ -15,12 +15,14 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from kestrel.client import diskqueue
 from kestrel.collect import worker
 from kestrel.collect.figures import Figures
+from kestrel.collect.hits import Answer, Hit, Outcome
 from kestrel.collect.repeats import Repeats
 from kestrel.errors import Unreachable
 from kestrel.times import now_ms
@@ -247,6 +249,21 @@ def test_a_hit_whose_sync_does_not_succeed_is_not_marked_but_is_kept(tmp_path, m
     monkeypatch.setattr(worker, "_most_connections", lambda: 10)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         asyncio.run(asyncio.wait_for(check(listener), 60))
+
+
+async def test_a_repeat_is_not_marked_if_the_first_use_beside_it_found_no_room(tmp_path):
+    async def take_one(events):
+        return min(1, len(events))
+
+    def hits(*ids):
+        use = {"type": "click", "advertiser": "a", "campaign": "c", "time": 1}
+        return [Hit(Outcome.QUEUED, Answer(204), use | {"id": each}) for each in ids]
+
+    config = worker.Config(tmp_path, tmp_path, 1 << 20, 1, [], None, bool)
+    put = worker.Worker(config, 0, [KEY.encode()], Figures(1), Repeats(0))._put
+    sender = SimpleNamespace(put_while_room=take_one, obstacle="")
+    assert [is_queued for is_queued, _ in await put(sender, hits(*"abab"))] == [True, False, True, False]
+    assert await put(sender, hits(*"ab")) == [(True, True), (True, False)]
 
 
 def test_sighup_reads_the_keys_again_unless_they_are_faulty(collect):
