@@ -237,6 +237,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Bugs, and how they were found](bugs.md)
 - [Judging disasters from outside](checking-disasters.md)
 - [Checking relisting, forgotten merges and sums on real nodes](checking-lost-files-and-replays.md)
+- [Checking the native passes, admission and repeated links (bugs 1580 to 1585)](checking-the-native-passes.md)
 - [Checking spread partitions](checking-spread-partitions.md)
 - [The finders' scripts on `61b8ba6e`](finders-scripts-on-0.6.0.md)
 - [Following the manual of sums and views](following-the-manual-of-sums.md)
