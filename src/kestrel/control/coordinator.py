@@ -54,6 +54,8 @@ QUIET_S = 3.0
 """A new cluster is placed once no node has arrived for this long, unless it was told how many to expect."""
 REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
+HANDING_OVER_S = 5.0
+"""For so long after a plan has changed, the handover that the last one ordered may still be under way."""
 WITHOUT_STORE_S = 5.0
 """After so long without the metadata store, it lets a node that has the store take over."""
 _STRAGGLERS_S = 60.0
@@ -84,6 +86,8 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
+        self._planned_before: dict[int, str] = {}
+        """For each log, the leader that its previous plan named."""
         self._terms: dict[int, int] = {}
         self._reliefs: dict[int, tuple[str, float]] = {}
         """For each log that is led by a stand-in for a slow leader: the planned leader, and since when."""
@@ -175,10 +179,15 @@ class Coordinator:
                     del self._reliefs[partition]
                 if route.relieved and is_new and route.leader != planned:
                     self._reliefs.setdefault(partition, (planned, time.monotonic()))
-                elif before == planned != route.leader:
+                elif before == planned != route.leader and not self._follows_last_plan(route, time.monotonic()):
                     self.roster.blame(before, time.monotonic())
                     self._wake.set()
             self._leaders[partition] = route.leader or self._leaders.get(partition, "")
+
+    def _follows_last_plan(self, route: Route, now: float) -> bool:
+        """Such a leader has taken over from nobody who failed, and is about to hand over again."""
+        number = route.partition
+        return route.leader == self._planned_before.get(number) and now - self._moved_at[number] < HANDING_OVER_S
 
     async def resign(self) -> None:
         tenure = self._view.tenure
@@ -296,7 +305,7 @@ class Coordinator:
         hosts = self._hosts(now)
         # The revisions must be those that the decision saw: an operator's order may change a plan meanwhile.
         expect = {key: self._view.revision_of(key) for key in (f"{PLANS}{number}" for number in self._view.plans)}
-        wishes = self._wishes(hosts, now)
+        before, wishes = dict(self._view.plans), self._wishes(hosts, now)
         expect |= {key: self._view.revision_of(key) for key in wishes}
         plans = await self._decide(hosts, now)
         values = self._peer_changes(plans) | self._tenure_change(hosts) | self._forget_ended() | wishes
@@ -305,6 +314,7 @@ class Coordinator:
             if expect.setdefault(key, ABSENT) != ABSENT:
                 log.info("partition %d is to be on %s", plan.partition, ", ".join(plan.nodes))
                 self._moved_at[plan.partition] = now
+                self._planned_before[plan.partition] = before[plan.partition].nodes[0]
             else:
                 values[f"{ROUTES}{plan.partition}"] = codec.encode(Route(plan.partition, tuple(map(Voter, plan.nodes))))
         await self._write(values, expect)
@@ -352,6 +362,7 @@ class Coordinator:
         for number in self._ended:
             for table in self._leaders, self._loads, self._moved_at, self._arrivals, self._terms, self._reliefs:
                 table.pop(number, None)
+            self._planned_before.pop(number, None)
         return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
 
     def _traffic(self, home: int) -> float:
@@ -400,6 +411,7 @@ class Coordinator:
             beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
             shunned=self._shunned(route, plan.nodes if is_led else (), now),
             relieved_s=now - relief[1] if (relief := self._reliefs.get(plan.partition)) else None,
+            follows_last_plan=self._follows_last_plan(route, now),
         )
 
     def _shunned(self, route: Route, expected: tuple[str, ...], now: float) -> frozenset[str]:

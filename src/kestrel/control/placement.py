@@ -100,6 +100,8 @@ class Standing(NamedTuple):
     """The nodes that were lately to become its replicas, and got nowhere."""
     relieved_s: float | None = None
     """For how long another replica has stood in for the planned leader, which was slow."""
+    follows_last_plan: bool = False
+    """Its leader is that of a plan which has only just been replaced. Adopting it would order the handover back."""
 
     @property
     def load(self) -> float:
@@ -441,7 +443,7 @@ def _ranked(layout: Layout, nodes: Nodes, standing: Standing) -> Nodes:
 
     first, route = layout.host(nodes[0]).condition, standing.route
     stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader or layout.all_are(nodes, Condition.SUSPECT)
-    leader = nodes[0] if stays and first < Condition.LEAVING else route.leader
+    leader = nodes[0] if (stays or standing.follows_last_plan) and first < Condition.LEAVING else route.leader
     if standing.relieved_s is not None:
         if layout.host(route.leader).condition >= Condition.LEAVING:  # It would not hand back to a slow node.
             leader = next((name for name in nodes[1:] if name != route.leader), leader)
