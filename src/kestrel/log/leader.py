@@ -283,7 +283,7 @@ class Leader:
             heirs = [node for node in self._planned(now) if node in as_fit]
             heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
             if is_slow := not heirs:
-                heirs = self._quicker(as_fit)
+                heirs = self._quicker(as_fit, now)
         else:  # Commits would still need this node, so only a defect is worth a handover.
             heirs = [node for node, peer in ready.items() if replica.has_defect and peer.fitness < replica.fitness]
         if heirs:
@@ -300,12 +300,13 @@ class Leader:
             return nodes
         return () if self._stands_in_for and now.monotonic - self._seen_slow_at < timing.HAND_BACK else nodes[:1]
 
-    def _quicker(self, peers: dict[str, Peer]) -> list[str]:
+    def _quicker(self, peers: dict[str, Peer], now: Now) -> list[str]:
         """Peers may have begun to suffer at the same moment, so what they said before that is no comparison.
 
         Saturated machines take turns at losing time, so a log would only go back and forth between them.
         """
         replica = self.replica
         since = replica.pacing.suffering_since + timing.PACE_AGE
-        able = [peer for peer in peers.values() if peer.round > since and not (peer.saturated and replica.saturated)]
+        well = [peer for peer in peers.values() if peer.round > since and now.monotonic - peer.slow_at > timing.WELL]
+        able = [peer for peer in well if not (peer.saturated and replica.saturated)]
         return replica.pacing.better({peer.node: peer.pace for peer in able if peer.pace})

@@ -108,6 +108,22 @@ def test_nothing_moves_while_all_are_slow_alike(slice_s):
     simulate(0, story)
 
 
+@pytest.mark.parametrize("seed", [0, 16])
+def test_a_machine_that_is_between_two_of_its_stops_is_no_heir(seed):
+    """Bug 1591. These stops are nearly as far apart as the meter's window is long."""
+
+    async def story(world):
+        async with loaded(world, partitions=3):
+            before = terms(world)
+            for process in world.processes.values():
+                process.busy = 0.8
+            with slowed(world, *world.processes, slice_s=0.1, share=0.3):
+                await asyncio.sleep(25)
+            assert terms(world) == before
+
+    simulate(seed, story)
+
+
 def test_neither_a_hot_log_nor_one_hiccup_moves_a_leader():
     async def story(world):
         async with loaded(world):

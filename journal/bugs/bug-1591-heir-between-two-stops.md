@@ -1,0 +1,20 @@
+# Bug 1591: logs moved between machines that were all slow alike
+
+**Found by** a model that wrote none of the code, by trying more shares and slices in the fleet simulator than the tests had.
+
+**Cause.** A follower states its pace over the last 0.35 s. If all machines stop for 0.1 s about three times a second, one of them now and then looks well just as the leader looks its worst.
+The leader's usual loss did not prevent this, since it leaves out the times at which the leader suffers. Once, all three logs ended on one node.
+
+**Fix.** An heir must not have stated a loss of a fifth within the last second. A follower that was well all along delays nothing.
+
+Handovers of three logs in 60 s, with all three machines slow, one seed each:
+
+| Share lost | Slices, s | Loop busy | Before | After |
+|---|---|---|---|---|
+| 0.3 | 0.1 | 0.8 | 2 | 0 |
+| 0.3 | 0.1 | 0.4 | 8 | 0 |
+| 0.3 | 0.15 | 0.8 | 11 | 0 |
+| 0.4 | 0.2 | 0.8 | 3 | 0 |
+| 0.2 to 0.5, three more | 0.05 to 0.25 | 0.6 to 0.8 | 0 | 0 |
+
+**The price.** If a leader's only sound follower has only just recovered, the handover comes up to a second later. `benchmarks.noisy` was not run with this.
