@@ -51,6 +51,7 @@ class FakeGateway:
         app = web.Application(client_max_size=2**25)
         app.router.add_post("/v1/events", self._events)
         app.router.add_post("/v1/marks", self._marks)
+        app.router.add_get("/v1/measured-fields", self._measured_fields)
         app.router.add_get("/v1/receipts/{receipt}", self._receipt)
         app.router.add_get("/v1/counts/stream", self._stream)
         self._runner = web.AppRunner(app, shutdown_timeout=0.1)
@@ -61,6 +62,9 @@ class FakeGateway:
 
     async def __aexit__(self, *_: object) -> None:
         await self._runner.cleanup()
+
+    async def _measured_fields(self, _: web.Request) -> web.Response:
+        return web.json_response({"sums": [], "views": []})
 
     async def _events(self, request: web.Request) -> web.Response:
         self.request_times.append(time.monotonic())
