@@ -49,3 +49,6 @@ These were weighed on paper.
 
 `tests/log/test_logtime.py` has the rule, and `tests/simulator/test_clocks.py` has stripes and backlogs. `tests/node/test_other_clocks.py` restarts real nodes under libfaketime, and ends the wait
 with a reader, a page that comes before there is a leader, and another partition's sender. Tests that had waited for silence to be believed now bring a client.
+
+The test of the early page once failed on a crowded machine: log time had not moved after 120 s. It took any answer for proof that the page's time had been heard, although a busy gateway may
+refuse a new request unread. It now waits for a 200. That cause is inferred, since the answer was not recorded, and twelve more runs all got 200 and passed.

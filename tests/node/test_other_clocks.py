@@ -68,7 +68,8 @@ def test_real_downtime_of_a_quiet_cluster_ends_with_the_first_client(start_clust
         cluster.kill(0, 1, 2)
         if client == "an early page":  # It comes once, before there is a leader.
             cluster.restart(0)
-            wait_until(lambda: cluster.get("/v1/dedup-window", headers={"Kestrel-Date": formatdate()}), "a gateway")
+            date = {"Kestrel-Date": formatdate()}  # A busy gateway may refuse a request unread.
+            wait_until(lambda: cluster.get("/v1/dedup-window", headers=date).status == 200, "a gateway")
             cluster.restart(1, 2)
         else:
             cluster.restart(0, 1, 2)
