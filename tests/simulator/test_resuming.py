@@ -49,7 +49,8 @@ def test_no_event_is_acknowledged_behind_a_stripes_last_barrier(resumes_early):
         await asyncio.sleep(0.1)
         del stripe._apply
         result = (await reply).replies[0][1]
-        assert result.status == ("unconfirmed" if resumes_early else "not_leader")
+        assert result.status == ("unconfirmed" if resumes_early else "refused")
+        assert resumes_early or result.reason.startswith("moved")  # It was held until the barrier had been applied.
         assert ("This is a bug" in stripe.defect) == resumes_early
         if not resumes_early:
             await scene.settle()
