@@ -30,7 +30,7 @@ from kestrel.billing.stored import encode
 from kestrel.billing.verifying import NOTHING_COUNTED, Recount, add_recount, read_bases, write_verdict
 from kestrel.breakdown import from_counts
 from kestrel.breakdown.messages import Pass, Question, Snapshot, Task
-from kestrel.breakdown.render import render
+from kestrel.breakdown.render import Details, render
 from kestrel.breakdown.scan import scan
 from kestrel.breakdown.search import advance
 from kestrel.changes import cursor, plan
@@ -230,7 +230,7 @@ class Story(World):
                 )
                 found = advance(self.store, question, None, [scan(self.store, task)])
                 types = scan(self.store, replace(task, wanted=Pass(types_of=found.rows))).types
-            answer = json.loads(render(self.store, question, found, [Snapshot(True, 0, [])], False, [types]))
+            answer = json.loads(render(self.store, question, found, [Snapshot(True, 0, [])], False, Details([types])))
             verdicts, (row,) = model.select(*span), answer["rows"]
             expected, name = model.by(field, verdicts, *span), row.pop(field)
             assert row == expected[name]
