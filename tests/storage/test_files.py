@@ -405,6 +405,7 @@ async def test_copies_that_can_wait_leave_the_receiver_room_for_its_log(rig):
     rig.path("c", ref).unlink()
     await until(lambda: rig.shortfall.homeless == 1)
     assert (await rig.nodes["a"].files.spread([rig.write()], "abc", Urgency.REPAIR))[0].holders == ("a", "b")
+    assert not rig.nodes["a"].files._late, "bug 1574: the next urgent copy would not be waited for"
     assert (await rig.publish(rig.write())).holders == ("a", "b", "c")
     wal.free_bytes = 1 << 40
     await until(lambda: rig.copies(ref) == "abc")

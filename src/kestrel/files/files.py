@@ -74,7 +74,7 @@ class Files:
         self._unanswered: dict[str, list[float]] = defaultdict(list)
         """For each node, when its unanswered calls began. Paced ones may take any time, and stand as infinity."""
         self._late: set[str] = set()
-        """Those whose last copy was not on time."""
+        """Those whose last urgent copy was not on time."""
         self._receiving: set[str] = set()
         self._listing = asyncio.Lock()
         self._tidying: dict[int, asyncio.Task[None]] = {}
@@ -236,7 +236,8 @@ class Files:
             call.add_done_callback(partial(self._note_end, name, time.monotonic() + grace_s))
         if awaited := [call for name, call in calls.items() if name not in self._late]:
             await asyncio.wait(awaited, timeout=grace_s)
-        self._late = (self._late | calls.keys()) - set(holders())
+        if urgency is Urgency.NOW:  # A sound node may refuse or delay a paced copy.
+            self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
 
     def _note_end(self, name: str, deadline: float, call: asyncio.Task[set[str]]) -> None:
