@@ -1,4 +1,4 @@
-# Bugs 1570-1573: a second look at steps, moves and two earlier fixes
+# Bugs 1570-1574: a second look at steps, moves and two earlier fixes
 
 **Found by** a model that wrote none of the code. Each has a test that fails without its fix.
 
@@ -12,10 +12,15 @@ Putting a drain's files into the queue of repairs was rejected on paper: a real 
 
 ## 1571: a stripe's blocks made a sound cluster look degraded
 
-This explains the recoveries of 43 to 91 s in [the scaled history check](../even-disks.md#on-real-nodes). A large step's third copy has 10 s to arrive, but that held only for files with exactly one taker.
+This is one cause of the recoveries of 43 to 91 s in [the scaled history check](../even-disks.md#on-real-nodes). A large step's third copy has 10 s to arrive, but that held only for files with exactly one taker.
 A stripe's blocks of late counts go on to the home's replicas, so they often have two or three. `cluster wait` needs a moment at which no partition is degraded, and seldom found one.
 
 In a repeat of seed 1522, at a load of 80 to 210 on 16 cores, one recovery did not end within 150 s. Of 76 missing copies that were sampled in its first three minutes, 68 were such blocks.
+
+With the fix, at a load of about 90, that seed's `cluster wait` passed 75 s after the kill, and never reported a degraded partition. The rest of that time was not traced.
+The run still failed `recovery`, for a second cause: a return to one log [waits until steps keep up](../../docs/stripes.md), and the patch's tiny, delayed steps did not. It came 13 s after the load had ended.
+
+`/healthz` still fails for a moment whenever a stripe's block is on its way to that node, as it did before.
 
 ## 1572: confirming took silence for an answer
 
@@ -28,6 +33,11 @@ So its invoices could be released before it had replayed. `POST /v1/confirm` now
 In the test, an expired record came back in place of a billable one, without a mark. Now no archive that lies across the retention floor is proved whole by its number.
 
 Descendants that name such an archive still bring it back, now without its expired records. One older test had expected an expired record back, and now expects exactly the unexpired ones.
+
+## 1574: a paced copy made a node count as late
+
+Found by a test that failed once in CI. A node that refused or delayed a merge's paced copy was not waited for in the next step either, so that step's files were published with two copies.
+Only urgent copies count again, as they did before steps overlapped.
 
 ## Three tests that were wrong
 
