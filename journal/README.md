@@ -246,6 +246,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [An outside check of 0.6.0](outside-check-of-0.6.0.md)
 - [An outside check with real power cuts and machines that half work](outside-check-of-half-working-machines.md)
 - [An outside check of quick resizes, surges and kept counts](outside-check-of-resizes-and-surges.md)
+- [An outside check of cheaper reads, partial rounds and spreading by default](outside-check-of-reads-and-rounds.md)
 - [An outside check of upgrades, spread partitions, sums and sources](outside-check-of-upgrades-and-growth.md)
 - [The clients' record, checked for 0.6.0](record-check-of-0.6.0.md)
 - [Trying the manual from a fresh clone](trying-the-manual.md)
