@@ -5,6 +5,7 @@ from collections import Counter
 
 import pyarrow.parquet
 
+from kestrel.cluster.distances import remote_zones
 from kestrel.log.route import COPIES
 from kestrel.storage.store import Checksum
 from kestrel.timeline.stripes import home_of, is_stripe
@@ -74,7 +75,11 @@ def check_placement(world):
     stripes = Counter(map(home_of, filter(is_stripe, plans | routes)))
     require(stripes == Counter(world.wishes), "the stripes are not those that were wished for", routes.keys())
     led = Counter(route.leader for route in routes.values())
-    require(max(led.values()) < len(routes) / len(running) + 2, "one node leads far more than its share", led)
+    nearest_s = {zone: min((world.trip_s(zone, other) for other in zones - {zone}), default=0) for zone in zones}
+    remote = remote_zones((zone, round(1000 * trip_s)) for zone, trip_s in nearest_s.items())
+    near = {name for name in running if world.hosts[name].zone not in remote}
+    require(led.keys() <= near, "a node of a far zone leads", led)
+    require(max(led.values()) < len(routes) / len(near) + 2, "one node leads far more than its share", led)
 
 
 def check_drained(world, names):
