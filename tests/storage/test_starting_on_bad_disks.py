@@ -1,6 +1,7 @@
 """One replica's full disk, or bad inode, must not stop a partition."""
 
 import os
+import time
 from pathlib import Path
 
 from kestrel.storage import disk
@@ -29,8 +30,14 @@ def test_a_node_with_no_room_for_its_copy_of_the_metadata_starts_and_answers_a_t
 def test_a_node_whose_disk_is_full_until_the_ballast_goes_starts(start_cluster):
     cluster = start_cluster("--partitions", "1")
     wait_until((ballast := cluster.node_dir(2) / "log/ballast").exists, "the ballast")
-    cluster.restart(2, env={"PYTHONPATH": str(Path(__file__).parent / "full_disk"), "FULL_DISK_FLAG": str(ballast)})
+    cluster.kill(2)
+    # The node finds room again, and makes a new ballast. That one must not fill the disk.
+    full = {"FULL_DISK_FLAG": str(ballast), "FULL_DISK_UNTIL_NS": str(time.time_ns() + 10**6)}
+    cluster.restart(2, env={"PYTHONPATH": str(Path(__file__).parent / "full_disk"), **full})
     wait_until(lambda: cluster.get("/healthz", node=2).status == 200, "the node to rejoin")
+    wait_until(ballast.exists, "a new ballast")
+    save(cluster, "after")
+    assert cluster.running(2)
 
 
 def test_the_ballast_makes_room_for_recovery(tmp_path, monkeypatch):
