@@ -39,6 +39,16 @@ Descendants that name such an archive still bring it back, now without its expir
 Found by a test that failed once in CI. A node that refused or delayed a merge's paced copy was not waited for in the next step either, so that step's files were published with two copies.
 Only urgent copies count again, as they did before steps overlapped.
 
+## What held
+
+| Check | Result |
+|---|---|
+| The plain history check, unpatched, seed 1570 | Passed |
+| Scaled, spread, seeds 1522 (with the fix of 1571) and 1571: about 1,400 steps begun early | No wrong answer. Both failed `recovery`, since a return to one log waited for the load to end. So they met only a kill, killed workers and a new node, and no drain. |
+| Scaled, seed 1522, before that fix, at a load of up to 210 | It also failed `completion` and `substance`: its steps had nearly stopped. |
+| `overlapping`, seeds 15700 to 15752 | Passed, 15703 after the change below |
+| `tests/slowpath/test_writing_ahead.py`, 100 seeds | Each record was archived once, with the right verdict. It catches a `covers` that ignores closings, but not one that ignores `through`. |
+
 ## Three tests that were wrong
 
 | Test | Why it failed | Change |

@@ -251,7 +251,8 @@ def test_a_failing_bucket_costs_only_time(start_cluster, s3: S3, fault: Fault):
     save(cluster, story.history(START))
     wait_until(lambda: "old files stay on the disks" in problems(cluster), "status to say what waits")
     assert cluster.status()["partitions"][0]["bucket"]["waiting"]
-    assert all(len(file["holders"]) == 3 and not file["object"] for file in old_files(cluster))
+    wait_until(lambda: all(len(file["holders"]) == 3 for file in old_files(cluster)), "any late third copies")
+    assert not any(file["object"] for file in old_files(cluster))
     s3.fault = Fault.NONE
     offload(cluster)
     s3.fault = fault
