@@ -142,20 +142,27 @@ class Dispatcher:
         return {log: self._queues[log].allowance(now) for log in self._congested - self._waived}
 
     def waive_credit(self, is_short_of_cpu: bool, now: float) -> bool:
-        """If the gateway is short of CPU and most logs are slow, refusing decoded events would only make that worse.
+        """If the gateway is short of CPU and most partitions are slow, refusing decoded events only makes that worse.
 
         So only the logs that are far slower than the others, or behind with archiving, keep to their credit.
         Returns whether any is waived. The caller must then keep the queues short itself.
         """
         self._waived.clear()
-        if is_short_of_cpu and self._congested and len(queues := self._queues) > 2:
-            usual_s = median_low(queue.surge.wait_s for queue in queues.values())
-            if usual_s > TARGET_S / 2 or 2 * len(self._congested) > len(queues):
+        if is_short_of_cpu and self._congested and len(waits := self._waits_by_partition()) > 2:
+            usual_s, queues = median_low(waits), self._queues
+            if usual_s > TARGET_S / 2 or 2 * len({*map(home_of, self._congested)}) > len(waits):
                 self._all_slow_at = now
             if now < self._all_slow_at + limits.INGEST_DEADLINE_S:  # Credit takes about that long to come back.
                 since = now - 3 * max(usual_s, TARGET_S)
                 self._waived = {log for log, queue in queues.items() if queue.may_be_waived(since)}
         return bool(self._waived)
+
+    def _waits_by_partition(self) -> list[float]:
+        """A spread partition counts once, since one advertiser can slow all its logs."""
+        waits: dict[int, float] = {}
+        for log, queue in self._queues.items():
+            waits[home_of(log)] = max(queue.surge.wait_s, waits.get(home_of(log), 0.0))
+        return [*waits.values()]
 
     def is_behind_alone(self, log: int) -> bool:
         """Its credit is short, while that of most logs is not."""
