@@ -140,6 +140,21 @@ def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_sl
     assert dispatcher.lacks_credit(chunks[0], now) == (0 in dispatcher.allowances(now)) == is_refused
 
 
+def test_the_stripes_of_one_overloaded_partition_keep_to_their_credit():
+    """They are most of the logs, but say nothing about the machine (bug 1561)."""
+    session, owner, stripes = object(), SimpleNamespace(settle=lambda *_: None), range(1024, 9 * 1024, 1024)
+    dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 3)
+    chunks = [Chunk(log, b"", 200_000, 1, 0, 0, bytes(4)) for log in (*stripes, 0, 1, 2)]
+    dispatcher.offer([PartitionBatch(owner, chunk) for chunk in chunks], 0)
+    replies = [
+        (part.ticket, Result("done"), 10 if part.partition in stripes else limits.QUEUED_BYTES)
+        for part in dispatcher.take_parts(0)[session]
+    ]
+    dispatcher.receive(Submitted(replies), 0.01)
+    assert not dispatcher.waive_credit(True, 1)
+    assert dispatcher.allowances(1).keys() == set(stripes)
+
+
 @pytest.mark.parametrize(("senders", "least_bodies"), [(50, 1), (200, 2)], ids=["four a second", "one a second"])
 def test_long_bodies_yield_only_to_senders_that_have_little_time_for_an_answer(senders, least_bodies):
     window, connections = Window(), cycle(range(senders))
