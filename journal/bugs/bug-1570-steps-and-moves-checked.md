@@ -46,6 +46,7 @@ Only urgent copies count again, as they did before steps overlapped.
 | The plain history check, unpatched, seed 1570 | Passed |
 | Scaled, spread, seeds 1522 (with the fix of 1571) and 1571: about 1,400 steps begun early | No wrong answer. Both failed `recovery`, since a return to one log waited for the load to end. So they met only a kill, killed workers and a new node, and no drain. |
 | Scaled, seed 1522, before that fix, at a load of up to 210 | It also failed `completion` and `substance`: its steps had nearly stopped. |
+| Scaled, not spread, seed 1572: three drains, two lost machines, three emptied disks, flipped bits thrice; 141 moves, 649 steps begun early | Passed |
 | `overlapping`, seeds 15700 to 15752 | Passed, 15703 after the change below |
 | `tests/slowpath/test_writing_ahead.py`, 100 seeds | Each record was archived once, with the right verdict. It catches a `covers` that ignores closings, but not one that ignores `through`. |
 
