@@ -208,6 +208,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 
 ## Measurements
 
+- [The second sync and the marks on the standard load](second-sync-and-marks-on-the-standard-load.md)
 - [The benchmark's method](benchmark.md)
 - [Instruments for the front, the ledger and separate machines](instruments.md)
 - [Placing leaders by the speed of their machines](machine-speed.md)
