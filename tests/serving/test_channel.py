@@ -337,6 +337,26 @@ def test_a_strained_node_slows_its_streams_only_if_they_are_many(
     assert on_virtual_clock(story(), monkeypatch) == in_6_s
 
 
+@pytest.mark.parametrize(("streams", "in_6_s"), [(3, 40), (6, 20), (12, 10)])
+def test_an_overloaded_node_slows_its_streams_only_until_they_are_cheap(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, streams: int, in_6_s: int
+) -> None:
+    """A node that loses half its time stays overloaded with no work at all. See `journal/lost-time.md`."""
+
+    async def story() -> int:
+        with running_site(tmp_path) as site:
+            for _ in range(streams):
+                await site.open_stream()
+            site.reads.rounds.machine = Level.EVENTS
+            await asyncio.sleep(12.01)
+            before = site.fetches
+            await asyncio.sleep(6)
+            return site.fetches - before
+
+    monkeypatch.setattr("kestrel.serving.rounds.CHEAP_MESSAGES_PER_S", 20)
+    assert on_virtual_clock(story(), monkeypatch) == in_6_s
+
+
 @pytest.mark.parametrize(("round_s", "most_s"), [(0.13, 0.131), (9, 0.26)])
 def test_an_update_waits_a_moment_for_the_round_that_is_under_way(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, round_s: float, most_s: float

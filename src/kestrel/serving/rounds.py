@@ -30,7 +30,7 @@ FASTEST_UPDATE_S = 0.1
 _UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Level.EVENTS: 0.15}
 """What a second at each level adds to that time, so that it settles at the least that the machine can afford."""
 CHEAP_MESSAGES_PER_S = 1000
-"""They take a few percent of a core. So strain slows a process's streams no further, and a few streams not at all."""
+"""They take a few percent of a core. So a busy or slow node slows a process's streams no further, and a few hardly."""
 FETCH_TIMEOUT_S = 10.0
 
 _WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, and then their writes, took.", "stage")
@@ -103,7 +103,9 @@ class Rounds:
         cheap_s = sum(channel.streams for channel in self.channels) / CHEAP_MESSAGES_PER_S
         if cheap_s <= FASTEST_UPDATE_S and self.overload.level < Level.READS:
             return FASTEST_UPDATE_S if self.machine < Level.EVENTS else UPDATE_S
-        return max(self._update_s, min(cheap_s, UPDATE_S + self.strain * (SLOWEST_UPDATE_S - UPDATE_S)))
+        wanted_s = max(self._update_s, UPDATE_S + self.strain * (SLOWEST_UPDATE_S - UPDATE_S))
+        least_s = self._update_s if self.overload.level >= Level.READS else UPDATE_S
+        return max(least_s, min(cheap_s, wanted_s))
 
     def _fetch(self, now: float, on_tick: bool) -> bool:
         """Returns whether a channel has waited since before this round, or can't reach its leader."""
