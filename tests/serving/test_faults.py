@@ -123,6 +123,7 @@ def test_with_two_nodes_paused_cursor_reads_are_answered_and_marked_stale(
             (tmp_path / "sitecustomize.py").write_text(NEARLY_FULL)
             cluster.restart(replica("standby"), env={"PYTHONPATH": str(tmp_path)})
             wait_until(lambda: any(0 < each["disk_free_bytes"] <= 200 << 20 for each in cluster.status()["nodes"]))
+            wait_until(lambda: all(cluster.get("/healthz", node=node) for node in range(3)), "every gateway's port")
         survivor = replica(role)
         others = [node for node in range(3) if node != survivor]
         with Stream(cluster, survivor, advertiser="a1") as running:
