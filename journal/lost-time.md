@@ -105,3 +105,69 @@ All runs offered 1.4 million events/s, with seed 2 and 0.6.0's generator. Every 
 
 Two things are untraced. At `2f4da877`, fleet seed 45 ends with one of three nodes leading nothing, after plans changed several times a second during a slow spell. Seed 5 ends with a surplus copy of a file.
 The meter subtracts the whole process's CPU time, so threads that now run beside the loop may hide some of a loss.
+
+## The release candidate, measured
+
+**The target is met in some runs, and not reliably (bug 1470).** At 1.4 million with stops, the final code had a p99 of 0.42, 0.42, 0.57, 1.3, 3.0 and 7.9 s. Release 0.6.0, on a quiet host, saved 1.16 million with 10.5 s.
+Two things spoil a run: **a closing that stalls the disk,** and a real host that withholds time from all nodes. Without any added noise, p99 was 0.42, 2.7 and 4.4 s, so "twice the quiet figure" has no steady base.
+
+These are all the runs: `python -m benchmarks.noisy --prepare 50`, with 0.6.0's generator, on four 32-core EPYC virtual machines, A to D. The twelve nodes share one disk. Every count was right.
+A ran `c66195c7`, B ran `4b869420` with the fix of bug 1610, and C and D ran `5000569b`. On B to D, each node also wrote a line of diagnostics five times a second.
+"Closing" is the second in which a minute closed, and also how many seconds of load that minute held. **So an early closing is a light one, and no run closed a full minute.** One at 55 leaves no time to see its backlog.
+
+| Machine | Load and noise | Seed | Saved, million/s | Freshness p50, s | p99 | Withheld, CPU-s | Closing | Longest sync just after it, s |
+|---|---|---|---|---|---|---|---|---|
+| A | 1.4 million, stops; **0.6.0** | 2 | 1.16 | 7.4 | 10.5 | 3 | About 21 | |
+| A | 1.4 million, stops; before 1610 | 2 | 1.396 | 0.24 | 0.84 | 64 | About 54 | |
+| A | | 4 | 1.398 | 1.5 | 4.9 | 120 | About 8 | |
+| C | | 3 | 1.397 | 0.51 | 1.2 | 76 | 4 | 0.11 |
+| B | **1.4 million, stops** | 4 | 1.399 | 0.19 | **0.42** | 2 | 11 | 0.20 |
+| B | | 3 | 1.395 | 0.19 | **0.42** | 19 | 55 | 0.11 |
+| C | | 5 | 1.398 | 0.19 | **0.57** | 5 | 17 | 0.12 |
+| C | | 3 | 1.399 | 0.20 | 1.3 | 2 | 44 | 0.41 |
+| B | | 2 | 1.401 | 0.79 | 3.0 | 37 | 40 | 0.79 |
+| C | | 2 | 1.23 | 5.7 | 7.9 | 136 | 26 | 0.20 |
+| D | The same, with the data in memory (tmpfs) | 2 | 1.398 | 0.16 | 0.34 | 1 | 35 | 0.08 |
+| D | | 3 | 1.22 | 4.7 | 8.4 | 324 | 30 | 0.15 |
+| A | 1.4 million, no noise; before 1610 | 2 | 1.400 | 0.19 | 2.7 | 31 | About 39 | |
+| B | 1.4 million, no noise | 2 | 1.398 | 0.18 | 0.42 | 20 | 25 | 0.16 |
+| C | | 2 | 1.401 | 0.28 | 4.4 | 66 | 31 | 0.82 |
+| C | 1.4 million, quota | 2 | 1.396 | 0.22 | 0.64 | 91 | 0 | 0.08 |
+| C | 1.4 million, competing processes | 2 | 1.31 | 0.25 | 6.0 | 2 | 37 | 0.53 |
+| D | 1.2 million, stops | 2 | 1.200 | 0.77 | 3.3 | 157 | 46 | 0.31 |
+| D | | 4 | 1.165 | 0.23 | 2.8 | 69 | 46 | 0.56 |
+| D | 1.2 million, quota | 2 | 1.199 | 0.17 | 0.41 | 30 | 21 | 0.10 |
+| D | 1.2 million, competing processes | 2 | 1.199 | 0.16 | 0.36 | 7 | 30 | 0.16 |
+
+The generator reported that it fell behind in all runs but three: the one at 0.34 s, and the last two. Not run: 1.2 million without noise, and 0.6.0 under any other load.
+
+### Bug 1610: slow gateways' streams set the p99
+
+A node that is stopped half the time stays at the highest level of overload, even with 30 senders left. The level falls only after a second with no late timer. Its 170 streams then went to one message in 0.6 s, to save a few percent of a core.
+Now a node's overload slows streams only to 1,000 messages a second, as its strain already did. A serving process that is itself late still slows them fully.
+**By itself,** that took the best seconds of a noisy run from 0.64 s or more to 0.27, in three runs without it. It does nothing for a backlog: on C, seed 3's whole p99 was 1.2 s without it and 1.3 with it, for different causes.
+
+### Where the bad seconds go
+
+1. **A closing stalls the disk.** The disk takes about 400 MB/s, and up to 1,300 after a closing. At 1.2 million, the nodes' own writes rose from 300 to 390-490 MB/s over those 8 s, and the steps' from 55-75 to 110-150.
+   In five runs a log's sync then took 0.4 to 0.8 s, and p99 rose at once, by 1.1 to 5.8 s. In the worst of them the generator and the loops had less to do, with 8 to 10 cores idle. This is probably also the first version's unexplained jump in second 54.
+   The only run with a quiet host and no disk was the best of all. That is one run, and I did not find out which files those bytes are, or what separate disks would do.
+2. **A backlog drains slowly,** by 0.1 to 0.3 s in each second. A sender has one request in flight and 250 ms for it, and the usual median is 115 to 140 ms. Meanwhile the generator's busiest process is at 95 to 100% of a core, so part of this limit is the generator's.
+3. **Stolen time on all nodes.** With two to six cores withheld, sound nodes lose 10 to 25%, no heir is clearly better, and the load is not carried. Both runs over 7 s were like that.
+4. **Some handovers are late.** Most heirs served 0.5 to 1.3 s into a spell, but some took 2 to 6 s. The meter shows 22 to 40% of a true 50%, and sound loops on this crowded machine usually lose 5 to 10%. So "three times the usual loss", and "three times the heir's", can fail.
+   In other cases no follower counted as well for the last second (bug 1591). Beside competing processes the usual loss learns the noise, at 10 to 16%, and most leaders stay.
+5. **Senders pile up.** By the fourth spell, gateways that were never slow have 800 to 980 senders, and recovered ones 100 to 450. A leader among the former is over 90% busy, and sheds.
+
+### Suspects that were cleared
+
+- **Saturation** was never declared with stops or a quota, since 7 to 16 cores were idle or niced. With competing processes only the slowed nodes declared it, and a handover is stopped only if the heir does too.
+- **Spreading by load** made no stripe in any run. The largest log has about 240,000 events/s.
+- **The threads** may hide a little: stopped nodes showed 26 to 46% before them. Their share was not isolated, and every stopped node was called slow, nearly always within 2 s.
+
+### What to do next, in order
+
+1. Make the benchmark close a full minute at a fixed second, and report syncs. Until then the clock's phase decides a run.
+2. Find what a closing writes, and spread it over tens of seconds. Homes all close at the same instant. Then run with a disk for each node.
+3. Let a sender that is behind send larger requests, or two at once, and give the generator more processes. That shortens every bad spell.
+4. Subtract only the CPU time that held the interpreter's lock, and let the usual loss learn only while peers lose as much. That should end the late handovers.
+5. Bring senders back to recovered gateways (`experiments/recovered_gateways_ask_for_senders.patch`).
