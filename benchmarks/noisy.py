@@ -7,11 +7,15 @@
 
 In each spell the seed chooses other nodes. The load is 1.4 million events a second for twelve nodes, and in proportion
 for fewer. Other flags go to `kestrel bench`, and override that. The last line has the figures, as JSON.
+
+The load begins on a whole minute, so every run closes a full minute in the same second. With TMPDIR=/dev/shm the data
+stays in memory, which stands for a disk for each machine.
 """
 
 import argparse
 import asyncio
 import json
+import math
 import multiprocessing
 import multiprocessing.forkserver
 import os
@@ -20,7 +24,7 @@ import re
 import sys
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
@@ -28,23 +32,29 @@ from pathlib import Path
 
 import aiohttp
 
-from benchmarks import slowing
+from benchmarks import slowing, surroundings
 from kestrel.bench import tls
 from kestrel.bench.cluster import LocalCluster, local_cluster
 from kestrel.bench.plan import sleep_until
 from kestrel.bench.processes import run_loop
 
 NODES = 12
-LOAD = {"rate": 1_400_000, "senders": 5600, "streams": 2000, "history": 5_000_000}
+LOAD = {"rate": 1_400_000, "senders": 5600, "streams": 2000, "history": 5_000_000, "processes": 14}
+LATENESS_S, CLOSING_S = 10, 35
+"""The second of the measured time in which the full minute closes."""
+WARM_UP_S = 60 + LATENESS_S - CLOSING_S
 _STATUS_EVERY_S = 0.5
 _LOG_LINE = re.compile(r"(\d{4}-\S+Z) (\S+) \w+ \S+: (.*)")
-_TAKEOVER = re.compile(r"\D*(\d+): partition (\d+): leading term \d+( for slow)?.*ms: (.*)")
+_TAKEOVER = re.compile(r"(\S+): partition (\d+): leading term")
 _PACE = re.compile(r"^kestrel_event_loop_(?:busy_ratio|lost_ratio|wait_seconds) (\S+)", re.MULTILINE)
 _CONNECTIONS = re.compile(r"^kestrel_http_(?:connections|streams) (\S+)", re.MULTILINE)
 _OVERLOAD = re.compile(r"^kestrel_overload_level (\S+)", re.MULTILINE)
-_STAGE = re.compile(r'^kestrel_ingest_wait_seconds_(sum|count){stage="(\w+)"} (\S+)', re.MULTILINE)
+_WAITS = re.compile(r'^kestrel_(ingest|feed)_wait_seconds_bucket{le="(\S+)",stage="(\w+)"} (\S+)', re.MULTILINE)
+_SLOWED = " IS SLOWED"
 
 Trace = list[tuple[float, str]]
+Buckets = Counter[tuple[str, float]]
+"""By stage and upper bound, how many waits were no longer."""
 
 
 async def disturb(cluster: LocalCluster, start: float, args: argparse.Namespace, trace: Trace) -> None:
@@ -59,7 +69,7 @@ async def disturb(cluster: LocalCluster, start: float, args: argparse.Namespace,
                 spell = slowing.Spell(node["pid"], begin + args.spell, args.share, args.slice, own, draws.random())
                 processes.append(multiprocessing.Process(target=slowing.slow, args=(args.kind, spell)))
                 processes[-1].start()
-                trace.append((begin, f"{node['name']} IS SLOWED"))
+                trace.append((begin, node["name"] + _SLOWED))
         await sleep_until(start + args.seconds)
     finally:
         for process in processes:
@@ -67,7 +77,7 @@ async def disturb(cluster: LocalCluster, start: float, args: argparse.Namespace,
             process.join()
 
 
-async def follow_leaders(cluster: LocalCluster, start: float, end: float, changes: Trace) -> None:
+async def follow_leaders(cluster: LocalCluster, start: float, end: float, changes: Trace, trace: Trace) -> None:
     """Each new term of each log, to within `_STATUS_EVERY_S`. Terms that came in between are counted too."""
     access, terms = cluster.access(), dict[int, tuple[int, str | None]]()
     headers, timeout = {"Authorization": f"Bearer {access.token}"}, aiohttp.ClientTimeout(total=2)
@@ -80,6 +90,8 @@ async def follow_leaders(cluster: LocalCluster, start: float, end: float, change
                     homes = (await reply.json())["partitions"]
                 for log in [each for home in homes for each in (home, *home.get("stripes", ())) if each["leader"]]:
                     number = log.get("stripe", log.get("partition"))
+                    if number not in terms:  # Nodes don't log a log's first leader.
+                        trace.append((start - 1, f"{log['leader']}: partition {number}: leading term {log['term']}"))
                     term, leader = terms.setdefault(number, (log["term"], log["leader"]))
                     if log["term"] > term:
                         terms[number] = log["term"], log["leader"]
@@ -88,47 +100,65 @@ async def follow_leaders(cluster: LocalCluster, start: float, end: float, change
             await asyncio.sleep(_STATUS_EVERY_S)
 
 
-async def sample_loops(cluster: LocalCluster, start: float, args: argparse.Namespace, paces: list[str]) -> None:
-    """Late in each spell."""
-    totals = dict[tuple[str, str], float]()
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
-        for number in range(int(args.seconds // args.spell)):
-            await sleep_until(start + (number + 0.7) * args.spell)
-            found, totals = [], defaultdict(float)
-            for url in cluster.access().gateways:
-                with suppress(aiohttp.ClientError, TimeoutError, ValueError):
-                    async with session.get(f"{url}/metrics", ssl=tls.client_context()) as reply:
-                        text = await reply.text()
-                    for kind, stage, value in _STAGE.findall(text):
-                        totals[kind, stage] += float(value)
-                    busy, lost, wait_s = map(float, _PACE.findall(text))
-                    connections, streams = map(float, _CONNECTIONS.findall(text))
-                    shed = "!" * int(float(_OVERLOAD.findall(text)[0]))
-                    pace = f"{100 * busy:.0f}/{100 * lost:.0f}/{1000 * wait_s:.0f}"
-                    found.append(f"{pace}/{connections - streams:.0f}{shed}")
-            paces.append(" ".join(found))
-        stages = [(stage, count) for (kind, stage), count in totals.items() if kind == "count" and count]
-        means = (f"{stage} {1000 * totals['sum', stage] / count:.0f}" for stage, count in stages)
-        paces.append("mean waits until then, ms: " + ", ".join(means))
+async def scrape(cluster: LocalCluster, at: float) -> list[str]:
+    """Each node's metrics, or nothing for one that doesn't answer."""
+
+    async def ask(url: str) -> str:
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with session.get(f"{url}/metrics", ssl=tls.client_context()) as reply:
+                return await reply.text()
+        return ""
+
+    await sleep_until(at)
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
+        return await asyncio.gather(*map(ask, cluster.access().gateways))
 
 
-def takeovers(lines: Trace, start: float) -> Iterator[str]:
-    for at, text in lines:
-        if found := _TAKEOVER.match(text):
-            node, log, is_slow, phases = found.groups()
-            times = "+".join(phase.split()[1] for phase in phases.split(", "))
-            yield f"{at - start:.1f} p{log}>n{node}{'' if is_slow else '*'} {times}"
+def describe_loop(metrics: str) -> str:
+    if not (pace := _PACE.findall(metrics)):
+        return "?"
+    busy, lost, wait_s = map(float, pace)
+    connections, streams = map(float, _CONNECTIONS.findall(metrics))
+    shed = "!" * int(float(_OVERLOAD.findall(metrics)[0]))
+    return f"{100 * busy:.0f}/{100 * lost:.0f}/{1000 * wait_s:.0f}/{connections - streams:.0f}{shed}"
+
+
+def describe_waits(before: list[str], after: list[str]) -> str:
+    buckets = Buckets()
+    for pair in filter(all, zip(before, after, strict=True)):
+        for sign, metrics in zip((-1, 1), pair, strict=True):
+            for kind, bound, stage, count in _WAITS.findall(metrics):
+                buckets[stage if kind == "ingest" else f"{kind}-{stage}", float(bound)] += sign * int(float(count))
+    stages = [stage for (stage, bound), count in buckets.items() if bound == math.inf and count]
+    return ", ".join(f"{each} {quantile_ms(buckets, each, 0.5)}/{quantile_ms(buckets, each, 0.99)}" for each in stages)
+
+
+def quantile_ms(buckets: Buckets, stage: str, share: float) -> int:
+    """Interpolated within its bucket."""
+    rank, lower, below = share * buckets[stage, math.inf], 0.0, 0
+    for bound, count in sorted((bound, count) for (each, bound), count in buckets.items() if each == stage)[:-1]:
+        if count >= rank:
+            return round(1000 * (lower + (bound - lower) * (rank - below) / (count - below)))
+        lower, below = bound, count
+    return round(1000 * lower)
+
+
+def slow_leads(lines: Trace, spell_s: float) -> Iterator[str]:
+    """For each slowed node and each log that it led, for how many seconds of its spell it did."""
+    takeovers = [(at, found[1], found[2]) for at, text in lines if (found := _TAKEOVER.match(text))]
+    for begin, slow in [(at, text.removesuffix(_SLOWED)) for at, text in lines if text.endswith(_SLOWED)]:
+        led_s, until = defaultdict[str, float](float), dict[str, float]()
+        for at, node, log in reversed(takeovers):
+            if node == slow:
+                led_s[log] += max(0, min(until.get(log, math.inf), begin + spell_s) - max(at, begin))
+            until[log] = at
+        yield f"{slow}:" + "+".join(f"{seconds:.1f}" for seconds in led_s.values() if seconds)
 
 
 def logged(folder: Path) -> Iterator[tuple[float, str]]:
     for path in folder.rglob("*.log"):
         for found in filter(None, map(_LOG_LINE.match, path.read_text(errors="replace").splitlines())):
             yield datetime.fromisoformat(found[1]).timestamp(), f"{found[2]}: {found[3]}"
-
-
-def withheld_s() -> float:
-    """The CPU time that this machine's own host has withheld since it booted."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def summary(figures: dict) -> dict:
@@ -142,6 +172,7 @@ def summary(figures: dict) -> dict:
         "cores": round(sum(figures["cores"].values()), 1),
         "memory_mib": figures["over_time"][-1]["memory_mib"],
         "generator_lag_p99_ms": figures["generator"]["lag_p99_ms"],
+        "generator_busiest": figures["generator"]["busiest_percent"],
         "replayed_per_s": (figures["replay"] or {}).get("events_per_s"),
         **{f"acknowledgement_{name}_ms": acknowledged[name] for name in ("p50", "p99")},
         **{f"{name}_ms": (figures[name] or {}).get("freshness_p99_ms") for name in worst},
@@ -150,25 +181,31 @@ def summary(figures: dict) -> dict:
 
 
 async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path) -> int:
-    start, trace, changes = int(time.time() + args.prepare), Trace(), Trace()
-    paces = list[str]()
-    flags = [f"--nodes={args.nodes}", f"--port={args.port}", "--lateness=10s", "--ahead=5s"]
+    trace, changes = Trace(), Trace()
+    flags = [f"--nodes={args.nodes}", f"--port={args.port}", f"--lateness={LATENESS_S}s", "--ahead=5s"]
     flags += [f"--partitions={args.partitions}"] if args.partitions else []
     async with local_cluster(folder, flags + tls.certify_loopback(folder), kestrel=[args.kestrel]) as cluster:
-        access = cluster.access()
+        access, start = cluster.access(), math.ceil((time.time() + args.prepare) / 60) * 60 + WARM_UP_S
         command = [args.generator, "bench", "--json", f"--url={','.join(access.gateways)}", f"--pid={cluster.pid}"]
         command += [f"--seed={args.seed}", f"--start-at={start * 1000}", f"--duration={args.seconds:g}s", "--batch=62"]
+        command.append(f"--warm-up={WARM_UP_S}s")
         for name, value in LOAD.items():
             if not any(flag.partition("=")[0] == f"--{name}" for flag in bench_flags):
                 command.append(f"--{name}={value * args.nodes // NODES}")
-        environment, withheld = os.environ | {"KESTREL_TOKEN": access.token}, withheld_s()
+        environment = os.environ | {"KESTREL_TOKEN": access.token}
         bench = await asyncio.create_subprocess_exec(
             *command, *bench_flags, stdout=asyncio.subprocess.PIPE, env=environment
         )
-        beside = disturb(cluster, start, args, trace), follow_leaders(cluster, start, start + args.seconds, changes)
-        tasks = [*map(asyncio.create_task, (*beside, sample_loops(cluster, start, args, paces)))]
+        following = follow_leaders(cluster, start, start + args.seconds, changes, trace)
+        beside = disturb(cluster, start, args, trace), following
+        late_in_spells = [(number + 0.7) * args.spell for number in range(int(args.seconds // args.spell))]
+        scrapes = [asyncio.create_task(scrape(cluster, start + at)) for at in (-1, args.seconds, *late_in_spells)]
+        watching = asyncio.create_task(surroundings.watch(folder, start, int(args.seconds)))
+        tasks: list[asyncio.Task] = [*map(asyncio.create_task, beside), *scrapes, watching]
         try:
             output, _ = await bench.communicate()
+            if output:
+                await asyncio.wait(scrapes)
         finally:
             if bench.returncode is None:
                 bench.terminate()
@@ -180,13 +217,20 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     if not output:
         return 2
     figures = json.loads(output)
-    lines = sorted(each for each in {*trace, *changes, *logged(folder)} if -1 <= each[0] - start <= args.seconds)
+    all_lines = sorted({*trace, *changes, *logged(folder)})
+    lines = [each for each in all_lines if -1 <= each[0] - start <= args.seconds]
     for at, text in lines if args.trace else ():
         print(f"{at - start:7.3f}  {text}")
-    print("each loop's busy %, lost %, wait in ms and senders (! for each level of overload):", *paces, sep="\n")
-    print("new leaders (* not for a slow one), with ms in each phase:", ", ".join(takeovers(lines, start)))
+    (before, after, *samples), seconds = (each.result() for each in scrapes), watching.result()
+    print("each loop's busy %, lost %, wait in ms and senders (! for each level of overload):")
+    for sample in samples:
+        print(*map(describe_loop, sample))
+    print("seconds that slowed nodes led:", *slow_leads(all_lines, args.spell))
+    print("waits, p50/p99 in ms:", describe_waits(before, after))
     print("freshness p99 by second, ms:", *(round(row["freshness_p99_ms"] or 0) for row in figures["by_second"]))
-    about = {"leader_changes": len(changes), "host_withheld_s": round(withheld_s() - withheld)}
+    print(surroundings.describe(seconds))
+    about = {"leader_changes": len(changes), "host_withheld_s": round(sum(each.withheld_s for each in seconds))}
+    about["longest_sync_ms"] = round(1000 * max(each.sync_s for each in seconds))
     for name, sign in ("plans", "is to be on"), ("new_folds", "built a fast path"):
         about[name] = sum(sign in text for _, text in lines)
     print(json.dumps(about | summary(figures)))
@@ -204,7 +248,7 @@ def main() -> int:
     add("--slice", type=float, default=0.02, help="seconds of a pause, on average (default: %(default)s)")
     add("--spell", type=float, default=15, help="seconds until others are slow instead (default: %(default)s)")
     add("--seconds", type=float, default=60, help="the measured time (default: %(default)s)")
-    add("--prepare", type=float, default=60, help="seconds to start, seed and warm up (default: %(default)s)")
+    add("--prepare", type=float, default=30, help="the least seconds to seed and connect (default: %(default)s)")
     add("--seed", type=int, default=1)
     add("--nodes", type=int, default=NODES)
     add("--partitions", type=int, help="default: that of `kestrel up`")
