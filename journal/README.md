@@ -193,6 +193,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Overload, other shapes, and a second attempt at CPU](cost-of-shapes.md)
 - [What the slow path costs](cost-of-steps.md)
 - [Taking turns after a closing](taking-turns-after-a-closing.md)
+- [Closings that don't show](closings-that-dont-show.md)
 - [What sums and views cost](cost-of-views.md)
 - [What the fixes of 0.6.0 cost at the standard load](cost-of-the-fixes-of-0.6.0.md)
 - [What large events cost, and what was cut](touching-payloads-once.md)

@@ -6,7 +6,7 @@
 
 All partitions close at the same moment. Each then seals its ids, which is about a tenth of a whole minute's steps, and its followers fetch the run. With late events, all of them also step together every 10 s afterwards.
 
-`experiments/turns_after_a_closing.patch` gives each busy partition its own moment, 1 to 9 s after the closing, for the seal and for the first step. The closing itself is not delayed.
+A patch, which [has since become part of the product](closings-that-dont-show.md), gave each busy partition its own moment, 1 to 9 s after the closing, for the seal and for the first step. The closing itself is not delayed.
 
 Two pairs of `benchmarks.capacity --tls --cores 2 --senders 1500` ran side by side, while other work kept the host full:
 

@@ -297,7 +297,7 @@ class Background:
     def turn_in_group(self, lane, group, client, haste=None):
         return contextlib.nullcontext()
 
-    async def fetch(self, refs):
+    async def fetch(self, refs, spread_s=0.0):
         if lacking := tuple(ref.name for ref in refs if not self._jobs_store.has(ref)):
             raise Unfetchable(f"no node has {lacking}", lacking)
 

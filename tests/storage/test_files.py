@@ -63,9 +63,9 @@ def hold_downloads(rig, name, monkeypatch):
     transfers, released = rig.nodes[name].files.transfers, asyncio.Event()
     download = transfers.download
 
-    async def later(*arguments):
+    async def later(*arguments, **options):
         await released.wait()
-        await download(*arguments)
+        await download(*arguments, **options)
 
     monkeypatch.setattr(transfers, "download", later)
     return released

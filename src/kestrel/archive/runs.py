@@ -88,7 +88,10 @@ def write_run(
 
 
 def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = False) -> Run | None:
-    """Reads its filters, and leaves nothing of it or the others in the page cache. None if there is no sound copy."""
+    """Reads its filters. None if there is no sound copy.
+
+    The filters and the other runs leave the page cache. A run that was just written here keeps its pages for followers.
+    """
     path = store.path(ref.file.name)
     try:
         with FrameReader(path) as file:
@@ -104,7 +107,8 @@ def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = 
     weakref.finalize(run, os.close, descriptor)
     with contextlib.suppress(OSError):
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-        for each in run, *others:
+        disk.uncache(descriptor, int(offsets[-1]))
+        for each in others:
             disk.uncache(each.descriptor)
     return run
 

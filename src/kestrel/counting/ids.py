@@ -32,7 +32,7 @@ INHERITED = -1
 """The generation of the ids that another log saved. No run of this log holds them."""
 _LINE_BYTES, _ENTRY_BYTES, _SLOT_BYTES = 64, 20, 4
 _LEAST_IDS, _MOST_GROWTH = 256, 2**22
-_FIRST_SHARE = 8
+_FIRST_SHARE = 5
 """A generation begins in a table for this fraction of its ids, until a run frees the last generation's table."""
 _MOVED_SHARE, _MOVED_FOR_EACH_ID, _LEAST_MOVED = 4, 4, 4096
 """A table that is at most a quarter of the next one moves into that, four ids for each that arrives."""

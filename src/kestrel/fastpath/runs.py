@@ -13,10 +13,13 @@ from kestrel.errors import KestrelError
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef, RunRef
 
-Fetch = Callable[[Iterable[FileRef]], Awaitable[None]]
+Fetch = Callable[[Iterable[FileRef], float], Awaitable[None]]
+"""Takes the seconds over which each copy may be spread."""
 
 PATIENCE_S = 1.0
 REFOLDED_IDS_PER_S = 5_000_000
+SPREAD_S, SPREAD_BYTES_PER_S = 5.0, 16 << 20
+"""A working fold fetches a run at this pace, but within that time. All partitions' runs come at each closing."""
 
 
 def read_runs_now(lookup: Lookup) -> None:
@@ -32,17 +35,19 @@ async def read_runs(lookup: Lookup) -> None:
     await asyncio.to_thread(read_runs_now, lookup)
 
 
-async def fetch_runs(fetch: Fetch, store: FileStore, runs: Iterable[RunRef], replicas: Sequence[str]) -> None:
+async def fetch_runs(
+    fetch: Fetch, store: FileStore, runs: Iterable[RunRef], replicas: Sequence[str], spread_s: float = 0.0
+) -> None:
     """Gets what it can, in about the time that reading their ids from the archive would take.
 
     One at a time, since the node that has them is counting, and its steps' files must not wait for a turn.
     """
     with contextlib.suppress(OSError):  # Which includes the time-out.
         absent = await asyncio.to_thread(lambda: [run.file for run in runs if not store.has(run.file)])
-        async with asyncio.timeout(PATIENCE_S + sum(file.rows for file in absent) / REFOLDED_IDS_PER_S):
+        async with asyncio.timeout(PATIENCE_S + spread_s + sum(file.rows for file in absent) / REFOLDED_IDS_PER_S):
             for file in absent:
                 with contextlib.suppress(KestrelError):
-                    await fetch([replace(file, holders=tuple(dict.fromkeys((*file.holders, *replicas))))])
+                    await fetch([replace(file, holders=tuple(dict.fromkeys((*file.holders, *replicas))))], spread_s)
 
 
 async def keep_up(
@@ -55,7 +60,7 @@ async def keep_up(
 ) -> None:
     """The fold must have passed all of `runs`. Until it gets one, it keeps that run's ids in memory."""
     for ref in [ref for ref in runs if fold.ids.lacks(ref.since, ref.file.end)]:
-        await fetch_runs(fetch, store, [ref], replicas)
+        await fetch_runs(fetch, store, [ref], replicas, min(SPREAD_S, ref.file.size / SPREAD_BYTES_PER_S))
         if run := await asyncio.to_thread(open_run, store, ref, fold.ids.runs):
             async with using_ids or contextlib.nullcontext():
                 fold.ids.adopt(run)

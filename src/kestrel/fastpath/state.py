@@ -63,8 +63,9 @@ STEP_EVERY_MS = 30_000
 OVERDUE_CLOSING_MS = 75_000
 """An idle partition leaves its step to the next closing, unless log time stands still for this long."""
 CLEAR_AHEAD_MS = 1500
-CLEARED_STEPS = 1 / 3
-"""This long before a closing, that much log gets a step of its own, so that windows wait only for a short one."""
+CLEARED_STEPS = 1 / 4
+"""Halfway from the last step to a closing, or this long before it, that much log gets a step of its own.
+Windows then wait only for a short one, and partitions don't all take a long one at the same moment."""
 AMEND_EVERY_MS = 10_000
 QUIET_BYTES = 256 << 10
 QUIET_AMEND_EVERY_MS = 1000
@@ -655,7 +656,8 @@ class State:
             return OVERDUE_CLOSING_MS if self._closes_within(MINUTE_MS) else STEP_EVERY_MS
         if self.is_hurried:
             return 0
-        if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_steps >= CLEARED_STEPS * scale:
+        ahead_ms = max(CLEAR_AHEAD_MS, self._marks[-1].time - self._marks[0].time)
+        if self._closes_within(ahead_ms) and self.unarchived_steps >= CLEARED_STEPS * scale:
             return 0
         if not self._late:
             return STEP_EVERY_MS

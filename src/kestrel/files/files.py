@@ -96,13 +96,13 @@ class Files:
         replicator = self.replicators.get(partition)
         return (*replicator.shortfall.lost_names, *replicator.stranded()) if replicator else ()
 
-    async def fetch(self, refs: Iterable[FileRef]) -> None:
+    async def fetch(self, refs: Iterable[FileRef], spread_s: float = 0.0) -> None:
         """Makes the files local. Raises `Unfetchable` if no holder supplies some, and no other error occurs."""
         wanted = list(refs)
         absent = await self._copies.run(lambda: [ref for ref in wanted if not self.store.has(ref)])
         # The file replicator may have moved a file since the caller's copy of the timeline.
         located = [self.holdings.ref(ref.name) or await self._located(ref) for ref in absent]
-        downloads = map(self._download, located)
+        downloads = (self._download(ref, spread_s) for ref in located)
         outcomes = await asyncio.gather(*downloads, return_exceptions=True)
         failures = {ref.name: outcome for ref, outcome in zip(absent, outcomes, strict=True) if outcome is not None}
         for failure in failures.values():
@@ -162,9 +162,9 @@ class Files:
                 return await self._download(ref)
         raise error
 
-    async def _download(self, ref: FileRef) -> None:
+    async def _download(self, ref: FileRef, spread_s: float = 0.0) -> None:
         try:
-            await self.transfers.download(ref, Urgency.NOW)
+            await self.transfers.download(ref, Urgency.NOW, spread_s=spread_s)
         except Unfetchable:
             if not (ref.kind == "list" and await self._borrowing.borrow(ref)):
                 raise

@@ -51,6 +51,7 @@ VERIFIED_S = 180.0
 _WORTH_REMEMBERING_BYTES = 16 * MIB
 """A copy this large is not read again for a `Store` so soon after the last. A move would read each copy twice."""
 _SHUN_S = 60.0
+_LONGEST_NAP_S = 0.25
 _EQUALLY_NEAR_S = 0.005
 """A source in a nearer region is asked first. The zones of one region share the work."""
 _SLOWEST_BYTES_PER_S = MIB // 2
@@ -113,6 +114,12 @@ class _Download:
     sources: set[str]
     """Those not yet tried. A caller that joins adds the ones that it knows of."""
     task: asyncio.Task[KestrelError | None]
+    spread_s: float
+    """Its chunks are asked for evenly over this time. The caller in the greatest hurry decides."""
+    began: float
+
+    def early_s(self, share: float) -> float:
+        return max(0.0, self.began + share * self.spread_s - time.monotonic())
 
 
 class Transfers:
@@ -143,7 +150,7 @@ class Transfers:
             log.debug("storing files on %s failed: %s", holder, error)
             return set()
 
-    async def download(self, ref: FileRef, urgency: Urgency, source: str = "") -> None:
+    async def download(self, ref: FileRef, urgency: Urgency, source: str = "", spread_s: float = 0.0) -> None:
         """Replaces any local copy. Callers that want the same file share one transfer.
 
         Raises `Unfetchable` if no source supplied it, and another error if the cause lies in this node or the bucket.
@@ -155,7 +162,8 @@ class Transfers:
             await asyncio.wait([download.task])
             download = self._downloads.get(ref.name)
         if download is None or download.task.done():
-            download = self._start(ref, urgency)
+            download = self._start(ref, urgency, spread_s)
+        download.spread_s = min(download.spread_s, spread_s)
         download.sources |= {source, *ref.holders} - {"", self._node.name}
         await asyncio.wait([download.task])
         if download.task.cancelled():
@@ -238,7 +246,7 @@ class Transfers:
                 cure = f"Check the file system of {self._node.name}, or give it a new disk"
                 partition.give_way(f"{error}. It can't be replaced either. {cure}")
 
-    def _start(self, ref: FileRef, urgency: Urgency) -> _Download:
+    def _start(self, ref: FileRef, urgency: Urgency, spread_s: float) -> _Download:
         if len(self._downloads) >= _MOST_WAITING:
             raise Overloaded(f"node {self._node.name} is fetching too many files")
 
@@ -247,7 +255,10 @@ class Transfers:
                 del self._downloads[ref.name]
 
         sources: set[str] = set()
-        download = _Download(urgency, sources, asyncio.create_task(self._try_sources(ref, urgency, sources)))
+        # One that is spread out would only keep others from their turns.
+        turn = contextlib.nullcontext() if spread_s else self._turns[urgency]
+        task = asyncio.create_task(self._try_sources(ref, urgency, sources, turn))
+        download = _Download(urgency, sources, task, spread_s, time.monotonic())
         download.task.add_done_callback(forget)
         self._downloads[ref.name] = download
         return download
@@ -339,7 +350,9 @@ class Transfers:
             return BucketTrouble(str(error))
         return None
 
-    async def _try_sources(self, ref: FileRef, urgency: Urgency, sources: set[str]) -> KestrelError | None:
+    async def _try_sources(
+        self, ref: FileRef, urgency: Urgency, sources: set[str], turn: contextlib.AbstractAsyncContextManager[None]
+    ) -> KestrelError | None:
         if ref.bucket:
             return await self._from_bucket(ref)
         with contextlib.suppress(Unavailable, Unreadable):
@@ -348,7 +361,7 @@ class Transfers:
         failures, outcome = [], Unfetchable
         if await self._is_arriving(ref):
             failures, outcome = [f"{self._node.name}: it is being copied there"], Withheld
-        async with self._turns[urgency]:
+        async with turn:
             replicas = self._answering_replicas(ref)
             while sources or replicas:
                 source = self._best_of(sources or replicas)
@@ -415,6 +428,8 @@ class Transfers:
     async def _pull(self, source: str, ref: FileRef, urgency: Urgency, size: int, offset: int) -> memoryview:
         if urgency is not Urgency.NOW and not self.has_room(ref.size - offset):
             raise Overloaded(f"the disk of node {self._node.name} is nearly full")
+        while (download := self._downloads.get(ref.name)) and (early_s := download.early_s(offset / max(1, ref.size))):
+            await asyncio.sleep(min(early_s, _LONGEST_NAP_S))
         request = ReadChunk(ref, offset, urgency, size)
         await self.pace(urgency, min(request.size, ref.size - offset))
         timeout = LAST_RESORT_TIMEOUT_S if source in self._silent else CHUNK_TIMEOUT_S

@@ -18,7 +18,7 @@ from kestrel.counting.schedule import epoch_ranges
 from kestrel.settings import Settings
 from kestrel.slowpath.raw import recount
 from kestrel.storage.store import FileStore, partition_of_file
-from kestrel.storage.writeback import EVERY_BYTES, Writeback
+from kestrel.storage.writeback import SLICE_BYTES, Writeback
 from kestrel.timeline.absences import Absence, Range, joined, outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -74,7 +74,7 @@ def reindex(store: FileStore, archive: FileRef, salt: bytes) -> tuple[FileRef, F
     name, path = store.new(partition_of_file(archive.name), ".parquet")
     with store.path(archive.name).open("rb") as source, path.open("wb") as copy:
         writeback = Writeback(copy.fileno())
-        while copy.write(source.read(EVERY_BYTES)):
+        while copy.write(source.read(SLICE_BYTES)):
             writeback.reach(copy.tell())
     store.verify(FileRef(name, "archive", archive.size, archive.checksum, archive.rows, archive.start, archive.end))
     with FrameWriter(store.path(index.index_name(name))) as file:

@@ -17,6 +17,7 @@ from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
 from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
+from kestrel.slowpath import turns
 from kestrel.slowpath.archiver import Archiver, LocalArchiver
 from kestrel.slowpath.compaction import Job, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
@@ -65,7 +66,7 @@ async def _steps(node: Host, partition: Home, own: Archiver, scale: float) -> bo
 
     They are published in order. If one is not, those after it are dropped. See `journal/steps-that-overlap.md`.
     """
-    if (bounds := partition.next_step(scale)) is None:
+    if (bounds := turns.next_step(partition, scale)) is None:
         return False
     begun, timeline = deque([_begin(node, partition, own, bounds, ())]), partition.timeline
     try:
@@ -73,7 +74,7 @@ async def _steps(node: Host, partition: Home, own: Archiver, scale: float) -> bo
             while not (await asyncio.wait([begun[0].cutover], timeout=LOOK_EVERY_S))[0]:
                 if len(begun) < STEPS_AT_ONCE and (bounds := _step_after(partition, begun[-1].job, scale)):
                     begun.append(_begin(node, partition, own, bounds, begun))
-            if not await _publish(node, partition, own, begun[0]):
+            if not await _publish(node, partition, own, begun[0], scale):
                 return False
             if timeline.archived != begun[0].job.through:
                 break
@@ -113,7 +114,7 @@ def _begin(node: Host, partition: Home, own: Archiver, bounds: Bounds, earlier: 
     return _Begun(job, parts, asyncio.create_task(_archive(node, partition, own, job, parts)))
 
 
-async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun) -> bool:
+async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun, scale: float) -> bool:
     """Logs the step's result, or else what kept it from one. Returns whether the next step may begin at once."""
     timeline = partition.timeline
     try:
@@ -131,6 +132,7 @@ async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun) -> 
         partition.trouble.note(DUTY, error)
         return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
     if (published := await partition.propose(cutover)) and _may_seal(partition, step.job):
+        await turns.wait_to_seal(partition, scale)
         await seal_parts(node, partition, own, step.job)
     return published
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.python import Threads
-from kestrel.storage import disk
+from kestrel.storage import deleting, disk
 from kestrel.storage.direct import read_direct, write_direct
 from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, look_up, reading
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
@@ -242,7 +242,7 @@ class Copies:
         with self._naming:
             if self.stamp(name) != stamp:
                 return False
-            self.store.path(name).unlink(missing_ok=True)
+            deleting.delete(self.store.path(name))
             return True
 
     def set_aside(self, name: str, stamp: int | None) -> None:
@@ -278,4 +278,7 @@ class Copies:
 
 
 def _is_cold(ref: FileRef) -> bool:
-    return ref.name.endswith(RUN_SUFFIX) or (ref.kind == "archive" and ref.end < time.time() / 60 - _HOT_MINUTES)
+    """A new run stays in the cache, since both followers fetch it."""
+    if ref.name.endswith(RUN_SUFFIX):
+        return ref.end < time.time() / 60 - 1
+    return ref.kind == "archive" and ref.end < time.time() / 60 - _HOT_MINUTES

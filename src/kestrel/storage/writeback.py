@@ -1,12 +1,15 @@
-"""Sends a new file to the disk while it grows. Synced only at its end, a large one would hold up the log's syncs."""
+"""Sends a new file to the disk a slice at a time while it grows. A log's sync waits for all that was sent before it."""
 
 import ctypes
+import errno
+import os
 
 from kestrel.limits import MIB
 
-EVERY_BYTES = 4 * MIB
-_SYNC_FILE_RANGE_WRITE = 2
-_sync_file_range = ctypes.CDLL(None).sync_file_range
+SLICE_BYTES = MIB
+_WAIT, _WRITE = 1, 2
+_UNSUPPORTED = (errno.ENOSYS, errno.EINVAL, errno.ESPIPE, errno.EOPNOTSUPP, errno.EPERM)
+_sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
@@ -15,7 +18,15 @@ class Writeback:
         self._descriptor, self._sent = descriptor, 0
 
     def reach(self, size: int) -> None:
-        """The file has grown to this size. Unlike a sync, this leaves a write error for `FileStore.seal` to report."""
-        if size >= self._sent + EVERY_BYTES:
-            _sync_file_range(self._descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
-            self._sent = size
+        """The file has grown to this size. It still needs a sync."""
+        while self._sent + SLICE_BYTES <= size:
+            if self._sent:
+                self._slice(self._sent - SLICE_BYTES, _WAIT)
+            self._slice(self._sent, _WRITE)
+            self._sent += SLICE_BYTES
+
+    def _slice(self, offset: int, action: int) -> None:
+        """An error must be raised here. Once a wait has seen it, Linux does not tell the sync."""
+        failed = _sync_file_range(self._descriptor, offset, SLICE_BYTES, action)
+        if failed and (number := ctypes.get_errno()) not in _UNSUPPORTED:
+            raise OSError(number, os.strerror(number))

@@ -112,10 +112,10 @@ def _observers():
             process.world.loop.call_soon(promises.after_deletion, process.world, process.name, name)
         return done
 
-    def fetching(files, ref):
+    def fetching(files, ref, *spread_s):
         process = OWNER.get()
         process.world.fetched[process.name, ref.name] = process.world.loop.time()
-        return download(files, ref)
+        return download(files, ref, *spread_s)
 
     def noted(troubles, duty, error):
         note(troubles, duty, error)

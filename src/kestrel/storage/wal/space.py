@@ -9,7 +9,7 @@ from collections import deque
 from pathlib import Path
 
 from kestrel import limits
-from kestrel.storage import disk
+from kestrel.storage import deleting, disk
 
 log = logging.getLogger(__name__)
 
@@ -62,7 +62,7 @@ class Space:
                 self._check()
             with contextlib.suppress(OSError):
                 while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
-                    self._obsolete[0][1].unlink(missing_ok=True)
+                    deleting.delete(self._obsolete[0][1])
                     self._obsolete.popleft()
             room_s = (self.free_bytes - limits.FREE_DISK_BYTES) / FASTEST_FILL_PER_S
             pause_s = max(SHORTEST_PAUSE_S, min(LONGEST_PAUSE_S, room_s))
