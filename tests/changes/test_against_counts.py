@@ -158,7 +158,9 @@ def test_one_amendment_in_ninety_days_costs_one_line_and_only_its_own_blocks(tmp
     for day in range(1, 91):
         world.send(*(event(f"{day}-{n}", MIDNIGHT - day * DAY_MINUTES + n, advertiser=f"a{n % 5}") for n in range(20)))
         world.settle()
-    (follower := Follower(world)).check()
+    for step in 1440, 60, 1:
+        (follower := Follower(world, step=step)).check()
+        assert {key: window for key, window in follower.table.items() if window["campaigns"]} == follower.served()
     world.send(event("late", minute := MIDNIGHT - 45 * DAY_MINUTES + 2, advertiser="a2"))
     world.settle()
     follower.files_read = 0
@@ -176,6 +178,15 @@ def test_an_advertiser_too_large_for_a_page_comes_in_whole_windows_each_once(tmp
     windows = Follower(world).catch_up()
     assert [len(window["campaigns"]) for window in windows] == [60] * 7
     assert set(Counter(window["start"] for window in windows).values()) == {1}
+
+
+def test_windows_that_differ_only_in_their_times_share_one_label(tmp_path, monkeypatch):
+    world, labelled, label = World(tmp_path), [], lines.label_minute
+    world.send(*(event(f"e{n}", MIDNIGHT - 500 + n, advertiser=f"a{n % 3}") for n in range(400)))
+    world.settle()
+    monkeypatch.setattr(lines, "label_minute", lambda *given: labelled.append(given) or label(*given))
+    assert len((follower := Follower(world)).catch_up()) == 400 and follower.table == follower.served()
+    assert len(labelled) < 10
 
 
 def test_expiry_is_no_change_and_a_cursor_lasts_as_long_as_retention(tmp_path):

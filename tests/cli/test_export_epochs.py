@@ -1,6 +1,7 @@
 """One export never holds counts from both sides of a replay's switch, and its output keeps what was there."""
 
 import asyncio
+import json
 import os
 import subprocess
 import sys
@@ -11,6 +12,7 @@ import pytest
 from kestrel.cli.main import main
 from kestrel.cli.pages import Pages
 from kestrel.client import AsyncClient
+from kestrel.client.transport import Reply
 from kestrel.errors import Conflict
 from kestrel.serving import calendar
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
@@ -97,9 +99,10 @@ def export_changes(tmp_path, monkeypatch):
 
     def run(during):
         async def changes(*_):
-            return {"windows": [], "cursor": "c", "more": False, "unavailable": await asyncio.to_thread(during)}
+            last = {"cursor": "c", "more": False, "unavailable": await asyncio.to_thread(during)}
+            return Reply("", 200, json.dumps(last).encode() + b"\n", 0)
 
-        monkeypatch.setattr(AsyncClient, "changes", changes)
+        monkeypatch.setattr(AsyncClient, "undecoded_changes", changes)
         return main(["export", "--changes", "--state", str(tmp_path / "state"), "-o", str(tmp_path / "changes.csv")])
 
     monkeypatch.setenv("KESTREL_URL", "http://127.0.0.1:1")

@@ -3,36 +3,40 @@
 import heapq
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import groupby
-from operator import add, itemgetter
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from itertools import chain, groupby, repeat
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from kestrel.archive.block import campaign_spaces, read_pages, read_space
 from kestrel.archive.query import Bucket
-from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, key_range
+from kestrel.archive.series import ALL_KEYS, SEPARATOR, Integers, Series, distinct, key_range, run_starts, sort_order
 from kestrel.changes.cursor import Slice
 from kestrel.counting.figures import tallies_of
 from kestrel.counting.schedule import partly_summed
-from kestrel.counting.spaces import Space
-from kestrel.serving.render import Tally
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.serving.windows import label_minute, label_rollup
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, inside
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_minute
 
 PAGE_ROWS = 60_000
 """A row is a campaign's counts in a window, or about 90 bytes. A window is never split."""
 _LABEL_ROWS = 2
-_NO_MARK = 0, 0
+KEPT_BOUNDS = 2**15
+"""A worker remembers the times of so many windows, which is more than three weeks of minutes."""
 
 Piece = tuple[bytes, str | Space, Series]
-"""An advertiser's key prefix, the rows' space or else their kind, and the rows, each with its window's number."""
+"""The key prefix of its first advertiser, the rows' space or else their kind, and the rows with their windows."""
+Texts = NDArray[np.object_]
 
 
 class Reading(NamedTuple):
@@ -50,34 +54,17 @@ class Reading(NamedTuple):
 
 def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]:
     """The lines, and what is left of the slice."""
-    part, step = reading.slice, reading.step
-    source, labels = _Source(store, reading), _Labels(reading)
-    summed = partly_summed(reading.timeline.schedule, range(part.start, part.end + 1, step)) if step > 1 else {}
-    lines: list[bytes] = []
-    room = PAGE_ROWS
-    for prefix, pieces in source.everything() if part.whole else source.amended():
-        advertiser = prefix[:-1].decode()
-        if room <= 0:
-            return b"".join(lines), replace(part, advertiser=advertiser, minute=0)
-        first = max(0, part.minute - part.start) // step if advertiser == part.advertiser else 0
-        windows = _Windows(prefix, first, source.windows)
-        for _, kind, rows in pieces:
-            windows.add(kind, rows)
-        opening, encode = b'{"advertiser":%b,' % msgspec.json.encode(advertiser), msgspec.json.encode
-        lines += [
-            b"%b%b%b}\n"
-            % (opening, labels[window, windows.marks.get(window, _NO_MARK)], encode(_tallies(rows, summed.get(window))))
-            for window, rows in sorted(windows.finish().items())
-        ]
-        if windows.end < source.windows:
-            return b"".join(lines), replace(part, advertiser=advertiser, minute=part.start + windows.end * step)
-        room -= windows.rows
-    return b"".join(lines), None
-
-
-def _tallies(rows: dict[Space, dict[str, Sequence[int]]], summed: set[str] | None) -> dict[str, Tally]:
-    tallies = tallies_of(rows)
-    return {name: tally.summing(summed) for name, tally in tallies.items()} if summed else tallies
+    part, source = reading.slice, _Source(store, reading)
+    first = key_range(part.advertiser)[0], max(0, part.minute - part.start) // reading.step
+    page = _Page(first, source.windows)
+    for prefix, kind, rows in source.everything() if part.whole else source.amended():
+        if page.end and prefix > page.end[0]:
+            break
+        page.add(kind, rows)
+    lines = _lines(reading, page.finish())
+    if page.end is None:
+        return lines, None
+    return lines, replace(part, advertiser=page.end[0][:-1].decode(), minute=part.start + page.end[1] * reading.step)
 
 
 class _Source:
@@ -92,7 +79,7 @@ class _Source:
         self._keys = (key_range(part.advertiser)[0], ALL_KEYS[1]) if part.advertiser else ALL_KEYS
         self.windows = len(self._edges) - 1
 
-    def everything(self) -> Iterator[tuple[bytes, Iterable[Piece]]]:
+    def everything(self) -> Iterator[Piece]:
         minutes = self._reading.slice.start, self._reading.slice.end
         sources = [_pieces("emptied", self._marks(file, *minutes)) for file in self._paths if file.kind == "emptied"]
         for block, minutes in self._shown:
@@ -100,7 +87,7 @@ class _Source:
             sources += (
                 _pieces(space, self._counts(block, space, *minutes, self._keys)) for space in self._spaces(block)
             )
-        return _by_advertiser([*sources, self._erased()])
+        return heapq.merge(*sources, self._erased(), key=itemgetter(0))
 
     def _erased(self) -> Iterator[Piece]:
         reading = self._reading
@@ -113,12 +100,13 @@ class _Source:
                     Series([prefix], np.zeros_like(windows), windows, np.empty((0, len(windows)), int)),
                 )
 
-    def amended(self) -> Iterator[tuple[bytes, Iterable[Piece]]]:
+    def amended(self) -> Iterator[Piece]:
         since = self._reading.since
         pages = [self._marks(block, *minutes) for block, minutes in self._shown if block.version > since]
         newer = [(rows.take(np.flatnonzero(rows.values[0] > since)) for rows in each) for each in pages]
-        for prefix, marks in _by_advertiser([_pieces("marks", each) for each in newer]):
-            yield prefix, self._with_counts(prefix, list(marks))
+        pieces = heapq.merge(*map(_marks_by_advertiser, newer), key=itemgetter(0))
+        for prefix, marks in groupby(pieces, itemgetter(0)):
+            yield from self._with_counts(prefix, list(marks))
 
     def _with_counts(self, prefix: bytes, marks: list[Piece]) -> Iterator[Piece]:
         yield from marks
@@ -146,75 +134,173 @@ class _Source:
             yield rows.at((rows.minute - self._edges[0]) // self._reading.step).collapse(np.maximum)
 
 
+def _prefix_of(key: bytes) -> bytes:
+    return key[: key.index(SEPARATOR) + 1]
+
+
 def _pieces(kind: str | Space, batches: Iterable[Series]) -> Iterator[Piece]:
+    return ((_prefix_of(rows.keys[0]), kind, rows) for rows in batches if len(rows))
+
+
+def _advertisers_in(keys: list[bytes]) -> Iterator[tuple[bytes, int, int]]:
+    """Each one's prefix, and the range of its keys."""
+    high = 0
+    while (low := high) < len(keys):
+        prefix = _prefix_of(keys[low])
+        yield prefix, low, (high := bisect_left(keys, prefix + SEPARATOR, low))
+
+
+def _marks_by_advertiser(batches: Iterable[Series]) -> Iterator[Piece]:
     for rows in batches:
-        high = 0
-        while (low := high) < len(rows.keys):
-            prefix = rows.keys[low][: rows.keys[low].index(SEPARATOR) + 1]
-            high = bisect_left(rows.keys, prefix + SEPARATOR, low)
-            yield prefix, kind, rows.cut(low, high)
+        yield from ((prefix, "marks", rows.cut(low, high)) for prefix, low, high in _advertisers_in(rows.keys))
 
 
-def _by_advertiser(sources: list[Iterator[Piece]]) -> Iterator[tuple[bytes, Iterable[Piece]]]:
-    return groupby(heapq.merge(*sources, key=itemgetter(0)), itemgetter(0))
+class _Cells(NamedTuple):
+    """A *cell* is one advertiser's window, and becomes one line. Cells are numbered in the order of the feed."""
+
+    prefixes: list[bytes]
+    windows: int
+    kinds: dict[str | Space, tuple[Series, Integers]]
+    """The rows of each kind, and each row's cell: its advertiser's place times `windows`, plus its window."""
+
+    def place(self, cell: int) -> tuple[bytes, int]:
+        return self.prefixes[cell // self.windows], cell % self.windows
 
 
-class _Windows:
-    """One advertiser's windows from `first` up to `end`. It lowers `end` for as long as they would overfill a page."""
+class _Page:
+    """The rows from one advertiser's window up to another's. It lowers `end` for as long as they would overfill it."""
 
-    def __init__(self, prefix: bytes, first: int, end: int) -> None:
-        self._prefix, self._first, self.end = prefix, first, end
-        self.marks: dict[int, tuple[int, int]] = {}
-        self._pieces: list[tuple[str | Space, Series]] = []
-        self._room = 2 * PAGE_ROWS
-        self.rows = 0
+    def __init__(self, first: tuple[bytes, int], windows: int) -> None:
+        self._first, self._windows = first, windows
+        self.end: tuple[bytes, int] | None = None
+        self._pieces: defaultdict[str | Space, list[Series]] = defaultdict(list)
+        self._room = PAGE_ROWS
 
     def add(self, kind: str | Space, rows: Series) -> None:
-        if len(rows := rows.during(self._first, self.end)):
-            self._pieces.append((kind, rows := rows.collapse(np.add) if isinstance(kind, Space) else rows))
-            self._room -= len(rows)
+        if len(rows := self._within(rows)):
+            self._pieces[kind].append(rows.collapse(np.add) if isinstance(kind, Space) else rows)
+            self._room -= len(self._pieces[kind][-1])
             if self._room < 0:
-                self._shorten()
+                self._shorten(self._cells())
 
-    def _shorten(self) -> None:
-        windows, counts = np.unique(np.concatenate([rows.minute for _, rows in self._pieces]), return_counts=True)
-        rows_until = (counts + _LABEL_ROWS).cumsum()
-        if (kept := max(1, int(rows_until.searchsorted(PAGE_ROWS, "right")))) < len(windows):
-            self.end = int(windows[kept])
-            self._pieces = [(kind, own) for kind, rows in self._pieces if len(own := rows.during(0, self.end))]
-        self._room = max(PAGE_ROWS, int(rows_until[kept - 1]))
+    def finish(self) -> _Cells:
+        return self._cells() if self._shorten(cells := self._cells()) else cells
 
-    def finish(self) -> dict[int, dict[Space, dict[str, Sequence[int]]]]:
-        """The rows of each window. Only those that are sent become objects."""
-        found: dict[int, dict[Space, dict[str, Sequence[int]]]] = defaultdict(lambda: defaultdict(dict))
-        if (1 + _LABEL_ROWS) * sum([len(rows) for _, rows in self._pieces]) > PAGE_ROWS:
-            self._shorten()
-        for kind, rows in self._pieces:
-            windows, values = rows.minute.tolist(), zip(*rows.values.tolist(), strict=True)
-            if kind == "marks":
-                for window, mark in zip(windows, values, strict=True):
-                    self.marks[window] = max(mark, self.marks.get(window, _NO_MARK))
-            elif kind == "emptied":
-                for window in windows:
-                    found.setdefault(window, defaultdict(dict))
-            elif isinstance(kind, Space):
-                names = [key[len(self._prefix) :].decode() for key in rows.keys]
-                for window, key, counts in zip(windows, rows.key.tolist(), values, strict=True):
-                    campaigns, name = found[window][kind], names[key]
-                    campaigns[name] = [*map(add, campaigns[name], counts)] if name in campaigns else counts
-        self.rows = sum([len(rows) for _, rows in self._pieces]) + _LABEL_ROWS * len(found)
-        return found
+    def _within(self, rows: Series) -> Series:
+        is_wanted = np.ones(len(rows), np.bool_)
+        low, high = _rows_of(rows, self._first[0])
+        is_wanted[low:high] = rows.minute[low:high] >= self._first[1]
+        if self.end:
+            low, high = _rows_of(rows, self.end[0])
+            is_wanted[low:high] &= rows.minute[low:high] < self.end[1]
+            is_wanted[high:] = False
+        return rows.take(is_wanted.nonzero()[0])
+
+    def _cells(self) -> _Cells:
+        joined = {
+            kind: Series.merge(parts, np.add if isinstance(kind, Space) else np.maximum)
+            for kind, parts in self._pieces.items()
+        }
+        self._pieces.update((kind, [rows]) for kind, rows in joined.items())
+        runs = {kind: [*_advertisers_in(rows.keys)] for kind, rows in joined.items()}
+        prefixes = sorted({prefix for own in runs.values() for prefix, _, _ in own})
+        firsts, kinds = {prefix: at * self._windows for at, prefix in enumerate(prefixes)}, {}
+        for kind, rows in joined.items():
+            of_keys = np.repeat([firsts[each[0]] for each in runs[kind]], [high - low for _, low, high in runs[kind]])
+            kinds[kind] = rows, of_keys.take(rows.key) + rows.minute
+        return _Cells(prefixes, self._windows, kinds)
+
+    def _shorten(self, cells: _Cells) -> bool:
+        """Whether it had to."""
+        if not cells.kinds:
+            return False
+        numbers, counts = np.unique(np.concatenate([own for _, own in cells.kinds.values()]), return_counts=True)
+        kept = max(1, int((counts + _LABEL_ROWS).cumsum().searchsorted(PAGE_ROWS, "right")))
+        self._room = max(PAGE_ROWS, int(counts[:kept].sum()))
+        if kept < len(numbers):
+            self.end, self._pieces = cells.place(int(numbers[kept])), defaultdict(list)
+            for kind, (rows, own) in cells.kinds.items():
+                if len(rows := rows.take((own < numbers[kept]).nonzero()[0])):
+                    self._pieces[kind].append(rows)
+        return kept < len(numbers)
 
 
-class _Labels(dict[tuple[int, tuple[int, int]], bytes]):
-    """By a window's number and mark, its JSON from after the advertiser up to the value of `campaigns`."""
+def _rows_of(rows: Series, prefix: bytes) -> list[int]:
+    """The range of one advertiser's rows, or where they would be."""
+    found: list[int] = rows.key.searchsorted(
+        [bisect_left(rows.keys, prefix + end) for end in (b"", SEPARATOR)]
+    ).tolist()
+    return found
 
-    def __init__(self, reading: Reading) -> None:
-        self._reading = reading
 
-    def __missing__(self, key: tuple[int, tuple[int, int]]) -> bytes:
-        timeline, step = self._reading.timeline, self._reading.step
-        start, mark = self._reading.slice.start + key[0] * step, Bucket({}, *key[1])
+def _lines(reading: Reading, cells: _Cells) -> bytes:
+    """Each text is made once, and only the last step takes them in the order of the lines."""
+    cell, names, tallies = _campaigns(reading, cells)
+    sent = distinct(np.concatenate([cell, *(own for kind, (_, own) in cells.kinds.items() if kind == "emptied")]))
+    advertiser, window = np.divmod(sent, cells.windows)
+    used, place = np.unique(starts := reading.slice.start + window * reading.step, return_inverse=True)
+    openings = _texts(b'{"advertiser":%b,' % msgspec.json.encode(prefix[:-1].decode()) for prefix in cells.prefixes)
+    # A line has three pieces, then a comma, name and tally for each campaign, and its end.
+    line_at = 4 * np.arange(len(sent)) + 3 * cell.searchsorted(sent)
+    row_at = 4 * sent.searchsorted(cell) + 3 * np.arange(len(cell)) + 3
+    pieces = _texts([b"}}\n"]).repeat(4 * len(sent) + 3 * len(cell))
+    pieces[line_at] = openings.take(advertiser)
+    pieces[line_at + 1] = _texts(map(_bounds, used.tolist(), repeat(reading.step))).take(place)
+    pieces[line_at + 2] = _labels(reading, cells, sent, starts)
+    pieces[row_at], pieces[row_at + 1], pieces[row_at + 2] = b",", names, tallies
+    pieces[row_at.take(run_starts(cell))] = b""
+    return b"".join(pieces.tolist())
+
+
+def _texts(texts: Iterable[bytes]) -> Texts:
+    return np.fromiter(texts, object)
+
+
+def _campaigns(reading: Reading, cells: _Cells) -> tuple[Integers, Texts, Texts]:
+    """For each campaign in each cell, in the order of the cells: the cell, and its name and tally as JSON."""
+    if CAMPAIGNS not in cells.kinds:
+        return np.empty(0, np.int64), _texts(()), _texts(())
+    basic, cell = cells.kinds[CAMPAIGNS]
+    places = {key: at for at, key in enumerate(basic.keys)} if len(cells.kinds) > 1 else {}
+    by_space = {}
+    for space, (rows, _) in cells.kinds.items():
+        if isinstance(space, Space):
+            # An event of any type gives its campaign a basic row.
+            key = rows.key if rows is basic else np.array([places[each] for each in rows.keys]).take(rows.key)
+            numbers = (key * cells.windows + rows.minute).tolist()
+            by_space[space] = dict(zip(numbers, zip(*rows.values.tolist(), strict=True), strict=True))
+    tallies, part = [*tallies_of(by_space).values()], reading.slice
+    edges = range(part.start, part.end + 1, reading.step)
+    for window, types in partly_summed(reading.timeline.schedule, edges).items() if reading.step > 1 else ():
+        for row in (basic.minute == window).nonzero()[0].tolist():
+            tallies[row] = tallies[row].summing(types)
+    names = _texts(msgspec.json.encode(key[key.index(SEPARATOR) + 1 :].decode()) + b":" for key in basic.keys)
+    order = sort_order(cell)
+    return cell.take(order), names.take(basic.key.take(order)), _texts(map(msgspec.json.encode, tallies)).take(order)
+
+
+def _labels(reading: Reading, cells: _Cells, sent: Integers, starts: Integers) -> Texts:
+    """Each cell's JSON from `kind` up to its first campaign. A quiet slice has more windows than a page has rows, but
+    their labels differ only where a span, an epoch or a loss begins or ends, and by their marks."""
+    timeline, step, keys = reading.timeline, reading.step, np.zeros((3, len(sent)), np.int64)
+    cuts = [span.start for span in timeline.spans] + [first for first, _ in timeline.schedule]
+    ordered = np.sort([*cuts, *chain.from_iterable(timeline.incomplete)])
+    keys[0] = ordered.searchsorted(starts, "right") + ordered.searchsorted(starts + step)
+    if "marks" in cells.kinds and len(sent):
+        rows, marked = cells.kinds["marks"]
+        at = sent.searchsorted(marked).clip(max=len(sent) - 1)
+        is_sent = sent.take(at) == marked
+        keys[1:, at[is_sent]] = rows.values[:, is_sent]
+    order, place = np.lexsort(keys), np.empty(len(sent), np.int64)
+    is_first = np.diff(keys.take(order, axis=1), prepend=-1).any(axis=0)
+    place[order], firsts, texts = is_first.cumsum() - 1, order[is_first], []
+    for start, *numbers in zip(starts.take(firsts).tolist(), *keys[1:, firsts].tolist(), strict=True):
+        mark = Bucket({}, *numbers)
         label = label_minute(timeline, start, mark) if step == 1 else label_rollup(timeline, start, start + step, mark)
-        self[key] = text = label.opening()[1:]
-        return text
+        texts.append(b'"kind"%b{' % label.opening().partition(b'"kind"')[2])
+    return _texts(texts).take(place)
+
+
+@lru_cache(KEPT_BOUNDS)
+def _bounds(start: int, step: int) -> bytes:
+    return f'"start":"{format_minute(start)}","end":"{format_minute(start + step)}",'.encode()

@@ -14,11 +14,14 @@ import codecs
 import fcntl
 import gc
 import sys
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, contextmanager
+from dataclasses import replace
 from datetime import datetime
+from itertools import groupby
+from operator import itemgetter, methodcaller
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -30,12 +33,16 @@ from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
 from kestrel.cli.writers import WRITERS, Columns, Write
 from kestrel.client import AsyncClient, Window
+from kestrel.client.transport import Reply
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.serving.table import Table, has_events, types_in
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import disk
 
 T = TypeVar("T")
+
+PIECE_BYTES = 256 * limits.KIB
+"""So much of the feed is decoded at once. Its objects then stay in the processor's cache until they are written."""
 
 
 class _State(msgspec.Struct):
@@ -114,13 +121,21 @@ class _Table:
                 raise Conflict("the view got other fields during the export; run it again")
             raise _NeedsColumns(Table(fields), self._marked)
 
-    def add(self, advertiser: str, window: Window, *more: object) -> None:
-        incomplete, layout = window.get("incomplete", False), self._layout.with_types(types_in(window))
-        if layout != self._layout or (incomplete and not self._marked):
-            raise _NeedsColumns(layout, incomplete or self._marked)
-        self._write(rows := layout.rows(advertiser, window, *more, *[incomplete] * self._marked))
-        self.rows += len(rows)
-        self.provisional += len(rows) * (window["kind"] != "exact")
+    def add(self, advertisers: Sequence[str], windows: Sequence[Window], *more: object) -> None:
+        """Each window has its advertiser. `more` ends each row."""
+        layout = self._layout.with_types(types_in(*windows))
+        runs = [(mark, len([*some])) for mark, some in groupby(map(methodcaller("get", "incomplete", False), windows))]
+        marked = self._marked or any(mark for mark, _ in runs)
+        if layout != self._layout or marked != self._marked:
+            raise _NeedsColumns(layout, marked)
+        end = 0
+        for is_incomplete, count in runs:
+            own = slice(end, end := end + count)
+            cells = layout.cells(advertisers[own], windows[own])
+            rows, kinds = len(cells[0]), cells[[*layout.columns].index("kind")]
+            self._write([*cells, *([each] * rows for each in (*more, *[is_incomplete] * marked))])
+            self.rows += rows
+            self.provisional += rows - kinds.count("exact")
 
 
 async def _write(
@@ -161,9 +176,10 @@ async def _export_range(args: argparse.Namespace) -> None:
                 if answer is not None:
                     stale |= answer["stale"]
                     table.check_fields(tuple(answer.get("fields", ())))
-                    for window in answer["windows"]:
-                        if has_events(window) or window.get("incomplete") or not args.skip_empty:
-                            table.add(answer["advertiser"], window, answer["as_of"], answer["stale"])
+                    windows = answer["windows"]
+                    if args.skip_empty:
+                        windows = [each for each in windows if has_events(each) or each.get("incomplete")]
+                    table.add([answer["advertiser"]] * len(windows), windows, answer["as_of"], answer["stale"])
                 done += 1
                 planned = len(advertisers) * pages.for_each_advertiser
                 progress.show(done, planned + pages.extra, plural(table.rows, "row"))
@@ -203,23 +219,36 @@ async def _export_changes(args: argparse.Namespace) -> None:
     if args.output and (Path(args.output).is_file() or Path(args.output).resolve() == args.state.resolve()):
         raise Invalid(f"{args.output} exists, and its changes won't come again; load and remove it, or name another")
 
+    async def ask(cursor: str | None) -> Reply:
+        try:
+            return await client.undecoded_changes(cursor, start, args.step)
+        except Expired as error:
+            raise Expired(f"{error}. To do that here, remove {args.state}") from None
+
     async def fill(table: _Table, progress: Progress) -> tuple[str, list[str]]:
-        cursor, expired = after, list[str]()
-        while True:
-            try:
-                changes = await client.changes(cursor, start, args.step)
-            except Expired as error:
-                raise Expired(f"{error}. To do that here, remove {args.state}") from None
-            for window in changes["windows"]:
-                table.add(window["advertiser"], window)
-            progress.show(table.rows, None, plural(table.rows, "row"))
-            cursor = changes["cursor"]
-            expired += (f"{each['from']} to {each['to']}" for each in changes.get("expired", ()))
-            if not changes["more"]:
-                break
-        if missing := [f"partition {each['partition']}: {each['reason']}" for each in changes["unavailable"]]:
+        expired, asking = list[str](), asyncio.create_task(ask(after))
+        try:
+            while True:
+                reply = await asking
+                end = reply.body.rfind(b"\n", 0, -1) + 1
+                [last] = _lines_in(reply, end, len(reply.body))
+                if last["more"]:  # The cluster works on it meanwhile.
+                    asking = asyncio.create_task(ask(last["cursor"]))
+                at = 0
+                while at < end:
+                    windows = _lines_in(reply, at, at := reply.body.index(b"\n", min(at + PIECE_BYTES, end - 1)) + 1)
+                    table.add([*map(itemgetter("advertiser"), windows)], windows)
+                    await asyncio.sleep(0)
+                progress.show(table.rows, None, plural(table.rows, "row"))
+                expired += (f"{each['from']} to {each['to']}" for each in last.get("expired", ()))
+                if not last["more"]:
+                    break
+        finally:
+            asking.cancel()
+            await asyncio.gather(asking, return_exceptions=True)
+        if missing := [f"partition {each['partition']}: {each['reason']}" for each in last.get("unavailable", ())]:
             raise Unavailable(f"some changes are unavailable, so the state stays; {'; '.join(missing)}")
-        return cursor, expired
+        return last["cursor"], expired
 
     async with AsyncClient(options.access(args)) as client:
         with whole_file(str(args.state)) as state:
@@ -231,6 +260,10 @@ async def _export_changes(args: argparse.Namespace) -> None:
             state.write(msgspec.json.encode(_State(cursor)) + b"\n")
     if args.output:
         note(f"Wrote {plural(table.rows, 'row')} to {args.output}.")
+
+
+def _lines_in(reply: Reply, start: int, end: int) -> Any:
+    return replace(reply, body=reply.body[start:end]).json_lines()
 
 
 def _read_state(path: Path) -> str | None:

@@ -26,7 +26,7 @@ from kestrel.client.errors import Undelivered, error_for
 from kestrel.client.reader import AsyncNetworkReader, AsyncReader
 from kestrel.client.receipts import Receipts, is_saved
 from kestrel.client.sender import AsyncSender, SenderOptions
-from kestrel.client.transport import ANSWER_S, Query, Request, Transport, segment
+from kestrel.client.transport import ANSWER_S, Query, Reply, Request, Transport, segment
 from kestrel.errors import Outdated, Overloaded, Unavailable
 from kestrel.hints import ASK_VERSION
 
@@ -122,10 +122,12 @@ class AsyncClient:
 
     async def changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Changes:
         """One answer of the feed of exact windows: what follows the cursor `after`, or else begins at `start`."""
-        query = {"after": after, "from": None if after else time_text(start), "step": step}
-        reply = await self.transport.call(Request("GET", "/v1/changes", query, silence=LOG_SILENCE_S), self.timeout)
-        *windows, last = reply.json_lines()
+        *windows, last = (await self.undecoded_changes(after, start, step)).json_lines()
         return cast(Changes, {"windows": windows, "unavailable": [], **last})
+
+    async def undecoded_changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Reply:
+        query = {"after": after, "from": None if after else time_text(start), "step": step}
+        return await self.transport.call(Request("GET", "/v1/changes", query, silence=LOG_SILENCE_S), self.timeout)
 
     async def log(self, advertiser: str, start: Time, end: Time) -> AsyncGenerator[dict[str, Any]]:
         """The raw records, in log order. If the connection breaks, it raises rather than ending early."""

@@ -3,9 +3,11 @@
 import csv
 import io
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
+from itertools import groupby
 from operator import add
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -216,20 +218,19 @@ def json_windows(openings: Iterable[bytes], counts: list[bytes]) -> bytes:
 
 def csv_opening(table: Table) -> bytes:
     """What goes before the first of `csv_rows`."""
-    return b"" if table == _USUAL else _OWN_HEADER + csv_lines([table.columns])[:-2] + _OWN_HEADER
+    return b"" if table == _USUAL else _OWN_HEADER + csv_lines(zip(table.columns, strict=True))[:-2] + _OWN_HEADER
 
 
 def csv_rows(
     advertiser: str, windows: Iterable[tuple[Label, bytes]], marked: bool = False, table: Table = _USUAL
 ) -> bytes:
     """If the range has incomplete minutes, each row is `marked` with a last field."""
-    return b"".join(
-        csv_lines(
-            table.rows(advertiser, msgspec.json.decode(b"%b%b}" % (label.opening(table.member), counts))),
-            "\udcff" + f",{_boolean(label.incomplete)}" * marked + "\r\n",
-        )
-        for label, counts in windows
-    )
+    pieces = []
+    for is_incomplete, some in groupby(windows, lambda window: window[0].incomplete):
+        decoded = [msgspec.json.decode(b"%b%b}" % (label.opening(table.member), counts)) for label, counts in some]
+        ending = "\udcff" + f",{_boolean(is_incomplete)}" * marked + "\r\n"
+        pieces.append(csv_lines(table.cells([advertiser] * len(decoded), decoded), ending))
+    return b"".join(pieces)
 
 
 def finish_csv(rows: bytes, as_of: int, stale: bool) -> bytes:
@@ -241,12 +242,18 @@ def finish_csv(rows: bytes, as_of: int, stale: bool) -> bytes:
     return header + b",as_of,stale" + b",incomplete" * is_marked + b"\r\n" + end_rows(rows, as_of, stale)
 
 
-def csv_lines(rows: Iterable[Iterable[object]], ending: str = "\r\n") -> bytes:
+def csv_lines(columns: Iterable[Sequence[Any]], ending: str = "\r\n") -> bytes:
     """The ending must hold CR and LF, so that the writer quotes the names that do."""
     text = io.StringIO()
-    cells = ([as_text(v) if type(v) is str else _boolean(v) if type(v) is bool else v for v in row] for row in rows)
-    csv.writer(text, lineterminator=ending).writerows(cells)
+    csv.writer(text, lineterminator=ending).writerows(zip(*map(_csv_cells, columns), strict=True))
     return text.getvalue().encode(errors="surrogateescape")
+
+
+def _csv_cells(column: Sequence[Any]) -> Iterable[object]:
+    """A column's cells are all of one type, or None."""
+    if (kind := next((type(cell) for cell in column if cell is not None), None)) is str:
+        return [cell and as_text(cell) for cell in column]
+    return map(_boolean, column) if kind is bool else column
 
 
 def end_rows(rows: bytes, as_of: int, stale: bool) -> bytes:

@@ -1,8 +1,9 @@
 """Windows of counts as a table, for CSV answers and for every format of `kestrel export`. Pure."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from decimal import Decimal
+from itertools import chain, repeat
 from operator import itemgetter
 from typing import Any
 
@@ -12,6 +13,7 @@ from kestrel.counting.spaces import COUNT_NAMES
 
 Json = Mapping[str, Any]
 Row = tuple[Any, ...]
+Column = list[Any]
 
 _LABELS = {"start": datetime, "end": datetime, "kind": str, "closed": bool, "version": int, "epoch": int}
 _FIGURES = {"count": int, "invalid": int, "sum": Decimal, "missing": int}
@@ -77,26 +79,48 @@ class Table(Struct, frozen=True):
         """Each type comes with whether it has a sum."""
         return Table(self.fields, dict(sorted({*self.types.items(), *found})), self.is_network)
 
-    def rows(self, advertiser: str, window: Json, *more: object) -> list[Row]:
-        """A row without names holds `other`, or stands for an empty window, which might otherwise seem missing."""
-        about, other = itemgetter(*_LABELS)(window), window.get("other")
-        if self.fields:
-            flags = [(is_other, window.get("overflow", False), *more) for is_other in (False, True)]
-            named = [(row["key"], row, flags[0]) for row in window["rows"]]
-            if other != _NO_EVENTS or not named:
-                named.append(([None] * len(self.fields), other, flags[1]))
+    def cells(self, advertisers: Sequence[str], windows: Sequence[Json]) -> list[Column]:
+        """The windows' rows, as one list for each of `columns`. Each window has its advertiser.
+
+        A row without names holds `other`, or stands for an empty window, which might otherwise seem missing.
+        """
+        named = self._named(windows)
+        owner = [*chain.from_iterable(map(repeat, range(len(windows)), map(len, named)))]
+        names, tallies = [*chain.from_iterable(named)], [*chain.from_iterable(map(dict.values, named))]
+        windows = [*map(windows.__getitem__, owner)]
+        cells: list[Column] = [] if self.is_network else [[*map(advertisers.__getitem__, owner)]]
+        cells += [[name and name[at] for name in names] for at in range(len(self.fields))] or [names]
+        cells += ([*map(itemgetter(name), windows)] for name in _LABELS)
+        if self.types:
+            cells += map(list, zip(*map(self.counts, tallies), strict=True))
         else:
-            named = [((name,), tally, more) for name, tally in sorted(window[self.member].items())]
-            if other or not named:
-                named.append(((None,), other or _NO_EVENTS, more))
-        owner = () if self.is_network else (advertiser,)
-        return [(*owner, *names, *about, *self.counts(tally), *last) for names, tally, last in named]
+            cells += ([*map(itemgetter(name), tallies)] for name in COUNT_NAMES)
+        if self.fields:
+            cells += [name is None for name in names], [window.get("overflow", False) for window in windows]
+        return cells
+
+    def _named(self, windows: Sequence[Json]) -> list[dict[Any, Json]]:
+        """Each window's tallies in the order of their rows, by name or key."""
+        if self.fields:
+            named = [{tuple(row["key"]): row for row in window["rows"]} for window in windows]
+            others = [None if window["other"] == _NO_EVENTS else window["other"] for window in windows]
+        else:
+            named = [
+                own if len(own) < 2 else dict(sorted(own.items())) for own in map(itemgetter(self.member), windows)
+            ]
+            others = [window.get("other") for window in windows]
+        pairs = zip(named, others, strict=True)
+        return [own | {None: other or _NO_EVENTS} if other or not own else own for own, other in pairs]
 
 
-def types_in(window: Json) -> set[tuple[str, bool]]:
+def types_in(*windows: Json) -> set[tuple[str, bool]]:
     """For `Table.with_types`."""
-    named = window.get("campaigns") or window.get("advertisers", {})
-    tallies = *named.values(), *window.get("rows", ()), window.get("other", {})
+    named = (window.get("campaigns") or window.get("advertisers", _NO_TYPES) for window in windows)
+    tallies = chain(
+        chain.from_iterable(map(dict.values, named)),
+        (row for window in windows if "rows" in window for row in window["rows"]),
+        (window["other"] for window in windows if "other" in window),
+    )
     return {(name, "sum" in each) for tally in tallies if "types" in tally for name, each in tally["types"].items()}
 
 
