@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import signal
 from collections import Counter
 from collections.abc import Iterator
@@ -37,8 +38,8 @@ def environment(folder: Path) -> dict[str, str]:
 
 
 def _node_of(process: psutil.Process) -> str:
-    words = (word for each in (process, *process.parents()) for word in each.cmdline())
-    return next((word.removeprefix("--name=") for word in words if word.startswith("--name=")), "")
+    words = " ".join(word for each in (process, *process.parents()) for word in each.cmdline())
+    return found[1] if (found := re.search(r" --name[= ](\S+)", words)) else ""
 
 
 def _seconds(root: int) -> dict[psutil.Process, Used]:
@@ -53,17 +54,21 @@ def _seconds(root: int) -> dict[psutil.Process, Used]:
 
 async def watch(plan: Plan, root: int, samples: Path | None, found: list[Used]) -> None:
     """Adds the processes that live at the end of the measured time to `found`."""
-    await sleep_until(plan.start)
+    await watch_between(plan.start, plan.end, root, samples, found)
+
+
+async def watch_between(start: float, end: float, root: int, samples: Path | None, found: list[Used]) -> None:
+    await sleep_until(start)
     before = _seconds(root)
     sampled = [process for process, used in before.items() if samples and used.kind in _SAMPLED]
     await _tell(sampled, 1)
-    await sleep_until(plan.end)
+    await sleep_until(end)
     after = _seconds(root)
     await _tell(sampled, 2, 3)
     for process, used in after.items():
         earlier = before.get(process, Used("", "", 0, 0))
-        used.cores = (used.cores - earlier.cores) / plan.load.duration
-        used.loop_cores = (used.loop_cores - earlier.loop_cores) / plan.load.duration
+        used.cores = (used.cores - earlier.cores) / (end - start)
+        used.loop_cores = (used.loop_cores - earlier.loop_cores) / (end - start)
         if samples and process in sampled:
             with suppress(OSError, ValueError):
                 stacks = json.loads((samples / f"{process.pid}.json").read_bytes())["stacks"]

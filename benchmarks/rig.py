@@ -56,15 +56,17 @@ class Rig:
 
 
 @asynccontextmanager
-async def rig(args: argparse.Namespace, nodes: int, cores: int = 0, lateness: str = "10s") -> AsyncIterator[Rig]:
+async def rig(
+    args: argparse.Namespace, nodes: int, cores: int = 0, lateness: str = "10s", flags: str = ""
+) -> AsyncIterator[Rig]:
     """With `cores`, the cluster gets that many of this process's cores, and the load gets the rest."""
     own = sorted(os.sched_getaffinity(0))
     if cores >= len(own):
         raise Unavailable(f"this load needs {cores} cores for the cluster, and more for itself")
     pinned = ["taskset", "-c", ",".join(map(str, own[:cores]))] if cores else []
-    flags = f"--nodes {nodes} --port {args.port} --lateness {lateness} --ahead 5s".split()
+    flags = f"--nodes {nodes} --port {args.port} --lateness {lateness} --ahead 5s {flags}"
     with tempfile.TemporaryDirectory(prefix="kestrel-rig-") as folder:
-        async with local_cluster(Path(folder), flags, kestrel=[*pinned, args.kestrel]) as cluster:
+        async with local_cluster(Path(folder), flags.split(), kestrel=[*pinned, args.kestrel]) as cluster:
             os.sched_setaffinity(0, own[cores:])
             try:
                 yield Rig(cluster, lateness)

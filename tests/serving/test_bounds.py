@@ -182,7 +182,7 @@ async def test_slow_readers_hold_up_no_open_stream_of_their_advertiser(
 
 async def test_a_large_top_is_paced_by_the_bytes_that_it_takes(site: Site) -> None:
     site.send("wide", "large", 200)
-    windows = publish._Windows(site.world.timeline, site.world.fold, {})
+    windows = publish._Windows(site.world.timeline, site.world.fold, {}, {})
     subject = Selection("large", None, tuple(f"c{n}" for n in range(100)))
     windows.fill_large(Gap(subject, [START], START))
     assert windows.costs == [(subject, len(windows.by_minute[START][subject]))]

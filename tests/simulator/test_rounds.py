@@ -75,6 +75,23 @@ def test_a_stripes_leader_that_returns_does_not_take_the_meantime_for_a_backlog(
     simulate(SEED, story)
 
 
+@pytest.mark.parametrize(("stripes", "rounds"), [(2, 40), (gathering.MANY_STRIPES, 20)])
+def test_readers_get_no_more_rounds_from_many_busy_stripes(monkeypatch, stripes, rounds):
+    monkeypatch.setattr(gathering, "BUSY_EVENTS", 0)
+
+    async def story(world):
+        await (scene := SpreadScene(world)).spread(stripes)
+        await scene.send("a")
+        home = scene.leader.partitions[0]
+        before = home.rounds._begun
+        for _ in range(200):
+            home.rounds.wanted.set()
+            await asyncio.sleep(0.01)
+        assert 0.7 * rounds < home.rounds._begun - before <= rounds + 1
+
+    simulate(SEED, story)
+
+
 def failed_polls(monkeypatch, round_s):
     gather, answered = gathering.Gatherer._gather, []
 

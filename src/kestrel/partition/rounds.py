@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 from kestrel.errors import NotLeader, Unavailable
@@ -10,6 +11,8 @@ PATIENCE_S = 3.0
 """Long enough for a stripe's takeover."""
 RUNNING_S = 0.15
 """Nearly all rounds end within this. Streams don't wait for the others, and so still show new clicks."""
+SOON_S = 0.025
+"""Streams fetch as a round is due. On a busy loop, their messages may come before its timer."""
 
 
 class Rounds:
@@ -22,7 +25,7 @@ class Rounds:
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
         self._begun = self._ended = self._completed = 0
         """A round may end without a slow stripe. It is complete once each has answered it, or a later one, in full."""
-        self._completed_at = float("-inf")
+        self._completed_at, self._due_at = -math.inf, math.inf
         self._owed_since: float | None = None
         self._wanted_after = -1
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
@@ -48,8 +51,8 @@ class Rounds:
         return asyncio.get_running_loop().time() - self._completed_at > PATIENCE_S
 
     async def await_running(self) -> None:
-        """Gives a round that is under way a moment to end. A stream's update would otherwise just miss it."""
-        if (ended := self._ended) < self._begun:
+        """Gives a round that is under way or due a moment to end. A stream's update would otherwise just miss it."""
+        if (ended := self._ended) < self._begun or self._due_at < asyncio.get_running_loop().time() + SOON_S:
             with contextlib.suppress(TimeoutError):
                 await self._await(lambda: self._ended > ended, RUNNING_S)
 
@@ -62,8 +65,12 @@ class Rounds:
         finally:
             del self._waiters[waiter]
 
+    def expect(self, delay_s: float) -> None:
+        """The next round begins by then."""
+        self._due_at = asyncio.get_running_loop().time() + delay_s
+
     def begin(self) -> int:
-        self._begun += 1
+        self._begun, self._due_at = self._begun + 1, math.inf
         self.wanted.clear()
         return self._begun
 
@@ -79,6 +86,7 @@ class Rounds:
 
     def end(self, cause: str) -> None:
         self._ended = self._completed = self._begun
+        self._due_at = math.inf
         self.wanted.clear()
         for waiter in self._waiters:
             if not waiter.done():

@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from itertools import filterfalse
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import astuple, replace
@@ -80,6 +81,17 @@ class Draft(NamedTuple):
     views: list[_CopiedView]
 
 
+_Rendered = dict[int, dict[Subject, bytes]]
+"""By minute."""
+
+
+class _Shared(NamedTuple):
+    """By the fetches that are answered without a break, and so from one position. It is made after they were sent."""
+
+    mark: Watermark
+    rendered: _Rendered
+
+
 def install(node: Host) -> None:
     publisher = _Publisher(node)
     node.network.converse(Fetches, publisher.take)
@@ -110,30 +122,30 @@ class _Publisher:
                 await self._node.leading(partition).rounds.await_running()
         waiting = self._waiting.pop((partition, confirm))
         may_answer = not confirm or await _still_leads(self._node, partition)
-        until, marks = time.monotonic() + _SLICE_S, list[Watermark]()
+        until, shared = time.monotonic() + _SLICE_S, list[_Shared]()
         for session, number, fetch in waiting:
-            outcome = self._node.closed or (self._answer(fetch, marks) if may_answer else None)
+            outcome = self._node.closed or (self._answer(fetch, shared) if may_answer else None)
             if isinstance(outcome, Draft) and outcome.views:
                 self._node.spawn(self._send_rendered(session, number, outcome))
             else:
                 session.send(Fetched(number, outcome.update if isinstance(outcome, Draft) else outcome))
             if time.monotonic() > until:
                 await asyncio.sleep(0)
-                until, marks = time.monotonic() + _SLICE_S, []
+                until, shared = time.monotonic() + _SLICE_S, []
 
-    def _answer(self, fetch: Fetch, marks: list[Watermark]) -> Draft | None:
-        """Fetches that are answered without a break share the one in `marks`. It was taken after they were sent."""
+    def _answer(self, fetch: Fetch, shared: list[_Shared]) -> Draft | None:
+        """`shared` holds one at most."""
         with _surviving():
             partition = self._node.leading(fetch.partition)
             if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
                 self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
-            marks[:] = marks or [source.watermark(partition)]
-            return _read(partition, fetch, fetch.confirm, marks[0])
+            shared[:] = shared or [_Shared(source.watermark(partition), {})]
+            return _read(partition, fetch, fetch.confirm, *shared[0])
         return None
 
     async def stand_in(self, fetch: Fetch) -> Update:
         partition = await source.partition_for(self._node, fetch, END_OF_TIME)
-        draft = _read(partition, fetch, False, source.watermark(partition, fetch))
+        draft = _read(partition, fetch, False, source.watermark(partition, fetch), {})
         return await self._render(draft) if draft.views else draft.update
 
     async def _send_rendered(self, session: Session, number: int, draft: Draft) -> None:
@@ -177,14 +189,15 @@ async def _still_leads(node: Host, partition: int) -> bool:
     return True
 
 
-def _read(partition: Home, fetch: Fetch, is_current: bool, mark: Watermark) -> Draft:
+def _read(partition: Home, fetch: Fetch, is_current: bool, mark: Watermark, rendered: _Rendered) -> Draft:
     """Only a confirmed leader can say that the log has lost the sender's position."""
     if partition.timeline.position < fetch.since and not is_current:
         raise NotLeader(f"this replica has not reached position {fetch.since}")
-    return draft_update(partition.state, source.fold_of(partition), fetch, mark)
+    return draft_update(partition.state, source.fold_of(partition), fetch, mark, rendered)
 
 
-def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Draft:
+def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark, rendered: _Rendered | None = None) -> Draft:
+    """`rendered` has the windows that other fetches got at this position, and gains this one's."""
     timeline, feed = state.timeline, state.feed
     since = fetch.since if fetch.since <= timeline.position and not timeline.has_lost(fetch.since) else 0
     changed = feed.folded(since, timeline, fold, fetch.watched_until, fetch.watched)
@@ -201,7 +214,7 @@ def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Dra
     labels = None
     if not since or since < feed.revised or fetch.closed_until != timeline.closed_until:
         labels = replace(outline(timeline, 0, END_OF_TIME), exempt={}, announced=())
-    reply = _Windows(timeline, fold, changed or {})
+    reply = _Windows(timeline, fold, changed or {}, {} if rendered is None else rendered)
     for gap in fetch.gaps:
         reply.fill(gap)
     for interest in fetch.interests:
@@ -221,7 +234,8 @@ def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Dra
 class _Windows:
     """Renders each window that one fetch asks for once, until the reply is full."""
 
-    def __init__(self, timeline: Timeline, fold: Fold, changed: dict[int, list[str]]) -> None:
+    def __init__(self, timeline: Timeline, fold: Fold, changed: dict[int, list[str]], rendered: _Rendered) -> None:
+        self._rendered = rendered
         self._exact_until, self._schedule, self._fold = timeline.exact_until, timeline.schedule, fold
         self._changed = {minute: set(names) for minute, names in changed.items() if minute >= timeline.exact_until}
         self.room, self.full = REPLY_BYTES, False
@@ -302,13 +316,17 @@ class _Windows:
 
     def _add_many(self, minute: int, advertisers: list[str]) -> None:
         """Nearly always all are small and there is room, and then no Python code runs for each."""
+        known = self._rendered.setdefault(minute, {})
         for start in range(0, len(advertisers), _AT_ONCE):
             some = advertisers[start : start + _AT_ONCE]
-            texts = self._fold.render_each(some, minute, _LARGE_ROWS) if self.room > 0 else None
-            if texts is None or max(map(len, texts)) > LARGE_BYTES:
+            new = [*filterfalse(known.__contains__, some)]
+            if self.room > 0 and (texts := self._fold.render_each(new, minute, _LARGE_ROWS)):
+                known.update(zip(new, texts, strict=True))
+            texts = [*filter(None, map(known.get, some))]
+            if self.room <= 0 or len(texts) < len(some) or (size := sum(map(len, texts))) > LARGE_BYTES:
                 self._add_each(minute, some)
             else:
-                self.room -= sum(map(len, texts))
+                self.room -= size
                 self.by_minute[minute].update(zip(some, texts, strict=True))
 
     def _add_each(self, minute: int, subjects: Iterable[Subject]) -> None:
@@ -327,7 +345,9 @@ class _Windows:
     def _render(self, subject: Subject, minute: int) -> bytes:
         """A top takes more room than its size, since it takes longer: it adds up all the advertiser's campaigns."""
         advertiser, campaign, names, view, where = astuple(selection_of(subject))
-        if view:
+        if (text := (known := self._rendered.setdefault(minute, {})).get(subject)) is not None:
+            self.room -= len(text)
+        elif view:
             text = live_rows(self._fold.counter, self._schedule, minute, advertiser, campaign, names, view, where)
             campaigns = self._fold.size(advertiser, minute, minute + 1)
             self.room -= len(text) + _VIEW_ROW_BYTES * self._rows(subject, minute) + 2 * campaigns
@@ -336,6 +356,7 @@ class _Windows:
         else:
             text = top.live(self._fold, advertiser, minute, names, campaign)
             self.room -= len(text) + 400 * len(names) + 2 * self._fold.size(advertiser, minute, minute + 1)
+        known[subject] = text
         return text
 
 

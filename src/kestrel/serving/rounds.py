@@ -37,9 +37,11 @@ _WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, a
 
 
 def until_update(period_s: float) -> float:
-    """About so long, until just after a turn."""
-    least_s = (round(period_s / TICK_S) - 0.5) * TICK_S
-    return least_s + until_next(TICK_S, AFTER_TURN_S - least_s)
+    """About so long, until just after a turn. If it can, one after which spread partitions have their rounds."""
+    ticks = round(period_s / TICK_S)
+    grid_s = TICK_S if ticks % 2 else 2 * TICK_S
+    least_s = ticks * TICK_S - grid_s / 2 - TICK_S / 10
+    return least_s + until_next(grid_s, AFTER_TURN_S - least_s)
 
 
 class _Asked(NamedTuple):

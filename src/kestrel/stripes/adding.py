@@ -10,8 +10,8 @@ from kestrel.errors import KestrelError
 from kestrel.limits import KIB, MIB
 from kestrel.stripes.host import Host
 
-LARGE_BYTES = 128 * KIB
-"""Less than this takes the loop under 4 ms, which is not worth a process."""
+LARGE_BYTES, PART_BYTES = 48 * KIB, 10 * KIB
+"""Less than the first takes the loop under 1.5 ms, which is not worth a process. Each part costs the second more."""
 PATIENCE_S, PATIENCE_S_PER_MIB = 0.03, 0.06
 """The worker may be starting, hung or short of a core. After this long, the loop does the work itself."""
 
@@ -26,7 +26,8 @@ class Adder:
     async def add_up(self, packed: Iterable[bytes]) -> tuple[bytes, float]:
         """Returns the sum, and how long it took to compute."""
         size = sum(map(len, parts := list(filter(None, packed))))
-        if len(parts) > 1 and size >= LARGE_BYTES and (self._job is None or self._job.done()):
+        is_free = self._job is None or self._job.done()
+        if len(parts) > 1 and size + PART_BYTES * len(parts) >= LARGE_BYTES and is_free:
             job = self._job = self._node.spawn(self._in_worker(parts))
             await asyncio.wait([job], timeout=PATIENCE_S + PATIENCE_S_PER_MIB * size / MIB)
             if job.done() and (result := job.result()):

@@ -37,6 +37,8 @@ EVERY_S = 2 * TICK_S
 """If no reader asks for a round sooner. It begins when the gateways' turn has just reached the stripes."""
 BUSY_EVENTS = 2000
 """After a round of so many, gateways send once in a tick at most. So readers can't make rounds more frequent."""
+MANY_STRIPES = 4
+"""With so many, readers get no such round between two others. It would double what each stripe costs its home."""
 LEAST_S = 0.02
 """Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
 LOOP_SHARE = 0.25
@@ -106,9 +108,11 @@ class Gatherer:
             return least_s + until_next(period_s, AFTER_TURN_S - least_s, began.wall_ms / 1000)
 
         least_s = min(max(LEAST_S, self._busy_s / LOOP_SHARE), 2 * EVERY_S)
-        due_s = after_turn(EVERY_S, least_s)
+        due_s, stripes = after_turn(EVERY_S, least_s), len(self._partition.timeline.spread.stripes)
         if began.monotonic < self._busy_until:
-            least_s = after_turn(TICK_S, least_s)
+            least_s = due_s if stripes >= MANY_STRIPES else after_turn(TICK_S, least_s)
+        if stripes:
+            self._rounds.expect(began.monotonic + due_s - self._node.now().monotonic)
         await asyncio.sleep(began.monotonic + least_s - self._node.now().monotonic)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(began.monotonic + due_s - self._node.now().monotonic):
