@@ -15,6 +15,8 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 
+import msgspec
+
 from benchmarks import profiles
 from benchmarks import rig as rigs
 from benchmarks.rig import Rig, rig
@@ -77,8 +79,8 @@ async def run(args: argparse.Namespace) -> None:
             await profiles.watch_between(start, start + args.seconds, running.cluster.pid, Path(folder), used)
             await sleep_until(start + args.seconds)
             partitions, figures = call(running, "/v1/status")["partitions"], await bench
-    if os.environ.get("DUMP"):
-        import pickle; pickle.dump((used, partitions, figures), open(os.environ["DUMP"], "wb"))
+    if args.out:
+        args.out.write_bytes(msgspec.json.encode({"processes": used, "partitions": partitions, "figures": figures}))
     nodes = {each.node: each for each in used if each.kind == "node"}
     homes = {each["leader"] for each in partitions}
     stripes = {stripe["leader"] for each in partitions for stripe in each["stripes"]} - homes
@@ -94,7 +96,15 @@ async def run(args: argparse.Namespace) -> None:
         if args.functions and name in args.of:
             print(name, *list(profiles.lines(group))[: args.functions], sep="\n")
     print(*(describe(name, group) for name, group in groups.items() if group), sep="\n")
-    shown = "saved_per_s", "freshness_ms", "worst_10s_largest", "acknowledgement_ms", "read_hour_by_minute_ms", "stream_messages", "cores"
+    shown = (
+        "saved_per_s",
+        "freshness_ms",
+        "worst_10s_largest",
+        "acknowledgement_ms",
+        "read_hour_by_minute_ms",
+        "stream_messages",
+        "cores",
+    )
     print(*(f"{name} {figures.get(name)}" for name in shown), sep="; ")
 
 
@@ -110,6 +120,7 @@ def main() -> None:
     parser.add_argument("--flags", default="", help="for `kestrel bench`")
     parser.add_argument("--functions", type=int, default=0, help="also list this many of the dearest")
     parser.add_argument("--of", default="the spread home, other homes", help="the groups whose functions are listed")
+    parser.add_argument("--out", type=Path, help="write the samples and all figures here, as JSON")
     rigs.add_flags(parser)
     run_loop(run(parser.parse_args()))
 

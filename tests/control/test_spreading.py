@@ -84,7 +84,12 @@ def test_a_log_that_refuses_events_gets_nearly_its_whole_share():
 
 
 def test_a_light_log_is_not_blamed_for_refusals_or_a_full_node():
-    assert need_of(PartitionReport(partition=0, term=1, cores=0.2, bytes_per_s=MIB), 50 * MIB, False) == (0.2, MIB)
+    assert need_of(PartitionReport(partition=0, term=1, cores=0.2, bytes_per_s=MIB), 50 * MIB, False).cores == 0.2
+
+
+def test_a_log_whose_credit_is_cut_for_its_backlog_is_spread_unless_its_steps_are_stuck():
+    cut = PartitionReport(partition=0, cores=0.31, bytes_per_s=45 * MIB, unarchived_bytes=800 * MIB)
+    assert need_of(cut, 450 * MIB).cores > 3 and need_of(replace(cut, cores=0.05), 450 * MIB).cores == 0.05
 
 
 class Story:
@@ -214,6 +219,13 @@ def test_a_full_cluster_spreads_nothing_in_its_lulls_but_does_once_it_has_room(s
     assert story.run(5, 3, 0.1) == [9, 1]
 
 
+@pytest.mark.parametrize(("other", "logs"), [(0.1, 9), (5, 1)])
+def test_a_flood_whose_refusals_fill_every_node_is_spread_if_one_log_has_most_of_the_load(story, other, logs):
+    story.run(10, 0.3, other, with_room=0)
+    story.refused = {0: 8 * MIB}
+    assert story.run(3, 0.6, other, with_room=0) == [logs, 1]
+
+
 def efforts_after(seconds, loop, step=0.0, led=40 * MIB, followed=0, offered=0, clicks=0.0, messages=0):
     efforts = Efforts()
     for now in range(seconds):
@@ -231,6 +243,16 @@ def test_a_log_is_charged_only_its_share_of_the_loop():
 def test_steps_count_once_they_have_cost_more_than_the_loop_for_a_while():
     assert efforts_after(4, loop=0.2, step=0.9).of_logs[0].cores == 0.2
     assert efforts_after(120, loop=0.2, step=0.9).of_logs[0].cores > 0.85
+
+
+@pytest.mark.parametrize(("role", "usual", "is_high"), [(LEADER, 2 * MIB, True), (FOLLOWER, 150 * MIB, False)])
+def test_steps_show_a_surge_within_seconds_but_not_a_new_leaders_first_seconds(role, usual, is_high):
+    efforts, total, step = Efforts(), 0, 0.0
+    for now in range(104):
+        is_late = now > 100
+        total, step = total + (150 * MIB if is_late else usual), step + (0.95 if is_late else 0.012 * (role == LEADER))
+        efforts.update(Usage(now, 0.2 * now, 0, step), {0: Work(LEADER if is_late else role, total)})
+    assert efforts.of_logs[0].cores > 0.9 if is_high else efforts.of_logs[0].cores == 0.2
 
 
 def test_a_flood_of_clicks_is_no_reason_to_spread():

@@ -39,7 +39,7 @@ _MANY_CORES = 12
 _BUSY_LOOP = 0.3
 _EVERY_S, _CORES_EVERY_S = 0.3, 2.0
 _STEP_MEMORY_S = 30.0
-"""Steps come in bursts, and a log can wait a long time for them."""
+"""Steps come in bursts, so their cost for a byte is an average. Times the present rate, it shows a surge at once."""
 
 
 class Usage(NamedTuple):
@@ -89,6 +89,8 @@ class Efforts:
         self.is_loop_full = False
         self._usage: Usage | None = None
         self._totals: dict[int, int] = {}
+        self._usual: dict[int, float] = {}
+        """Each replica's bytes a second, with the same memory as the steps' time, whether it led or not."""
         self._offered, self._refused, self._step = 0, Counter[int](), 0.0
 
     def note_offer(self, log: int, size: int, is_refused: bool) -> None:
@@ -107,14 +109,19 @@ class Efforts:
             return
         seconds = usage.now - last.now
         loop, step = (usage.loop - last.loop) / seconds, max(0.0, usage.step - last.step) / seconds
-        self._step += (1 - math.exp(-seconds / _STEP_MEMORY_S)) * (step - self._step)
+        self._step += (weight := 1 - math.exp(-seconds / _STEP_MEMORY_S)) * (step - self._step)
         self.is_loop_full = loop + (usage.waited - last.waited) / seconds > FULL_LOOP
         self.refused = {log: round(size / seconds) for log, size in refused.items()}
         sizes = {log: max(0, total - totals.get(log, total)) for log, total in self._totals.items()}
         led = {log: size for log, size in sizes.items() if size and replicas[log].role == LEADER}
         weighted = GATEWAY * offered + sum(replicas[log].role * size for log, size in sizes.items())
         weighted += MESSAGE_BYTES * (usage.messages - last.messages)
-        costs = loop / (weighted or 1), self._step / (sum(led.values()) or 1)
+        self._usual = {
+            log: (1 - weight) * self._usual.get(log, size / seconds) + weight * size / seconds
+            for log, size in sizes.items()
+        }
+        usual = sum(rate for log, rate in self._usual.items() if replicas[log].role == LEADER)
+        costs = loop / (weighted or 1), self._step / (usual * seconds or 1)
         cost = min(max(costs), 1 / (LEAST_BYTES_PER_CORE * seconds))
         self.of_logs = {
             log: Effort(round(cost * size * (1 - replicas[log].clicks), 3), round(size / seconds))

@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from kestrel import limits
 from kestrel.cluster import layouts
 from kestrel.cluster.layouts import Wish
 from kestrel.cluster.reports import PartitionReport
@@ -17,6 +18,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control.placement import Condition, Host
 from kestrel.control.roster import Roster
 from kestrel.log.route import COPIES
+from kestrel.partition.admission import BACKLOGGED_AT
 from kestrel.timeline.stripes import MOST_STRIPES
 
 log = logging.getLogger(__name__)
@@ -51,8 +53,13 @@ LEAST_FAIR_LOGS, MINOR_FAIR_LOGS = 1.5, 2.1
 is minor and is not spread on a guess: two stripes leave its leader nearly as busy, and add 0.1 s to freshness."""
 LEAST_ROOM = 0.6
 """The share of the nodes that must have room. On six machines near their limit, about half seemed to."""
+CRAMPED = 4
+"""A partition that refuses a third of its events, and whose share of the nodes is this many times its logs, needs no
+room. The other nodes then look full only because they decode those events again and again."""
 FILLING_CORES = 0.55
 """A full node counts only against a log that costs this much."""
+CUT_FROM_BYTES, CUT_CORES = 0.75 * BACKLOGGED_AT * limits.UNARCHIVED_BYTES, AIMED_CORES / 2
+"""Under a cut, the backlog swings by a step. Steps that are stuck leave a log less to do than the second."""
 _QUICK_MEMORY_S, _ROOM_MEMORY_S, _SLOW_MEMORY_S = 0.5, 5.0, 10.0
 _EXPLAIN_EVERY_S = 15.0
 _FADED_S = 6 * _SLOW_MEMORY_S
@@ -124,12 +131,14 @@ class Headroom:
         self.share = min(share, self._usual)
 
 
-def most_logs(present: int, share_of_load: float, nodes: int, share_with_room: float) -> int:
+def most_logs(present: int, share_of_load: float, nodes: int, share_with_room: float, refuses: bool = False) -> int:
     """Spreading costs more CPU in all, so it pays only if it moves work to nodes that have less.
 
     In a cluster of three, each node holds every event already.
     """
     fair = LEADING_SHARE * nodes * share_of_load
+    if refuses and fair >= CRAMPED * present:
+        share_with_room = 1.0
     if nodes <= COPIES or fair < LEAST_FAIR_LOGS or share_with_room < LEAST_ROOM:
         return present
     return min(present + round(nodes * share_with_room), math.ceil(fair - 0.25), MOST_STRIPES)
@@ -143,6 +152,7 @@ class Spreader:
         self._demands = defaultdict[int, Demand](Demand)
         self._offered = defaultdict[int, float](float)
         """By home, in bytes a second."""
+        self._refuses = defaultdict[int, bool](bool)
         self._all_offered, self._nodes = 0.0, 0
         self._terms: dict[int, tuple[list[int], float]] = {}
         """By home: the terms of the logs that take its impressions, and since when only handovers for lost time have
@@ -186,7 +196,9 @@ class Spreader:
         for home in chosen:
             demand, present = self._demands[home], max(1, len(view.layout(home).stripes))
             if self._above is None:
-                most = most_logs(present, self._share_of_load(home), len(fit), self._headroom.share)
+                most = most_logs(
+                    present, self._share_of_load(home), len(fit), self._headroom.share, self._refuses[home]
+                )
             else:
                 most = min(len(fit), MOST_STRIPES)
             if (logs := 1 if self._above == 0 else demand.logs(present, most, now)) != present:
@@ -221,7 +233,8 @@ class Spreader:
         else:
             is_settled = now >= self._terms[home][1] + SETTLING_S
             needs = [self._need(home, each, refused) if is_settled else need_of(each) for each in reports]
-            cores, self._offered[home] = map(sum, zip(*needs, strict=True))
+            cores, self._offered[home] = sum(each.cores for each in needs), sum(each.bytes_per_s for each in needs)
+            self._refuses[home] = all(each.refuses for each in needs)
         troubled_at = max(self._failed_at, self._rose_at) if self._is_minor(home) else self._failed_at
         leaders = (self._roster.records[self._view.routes[each.partition].leader] for each in reports)
         is_slowed = now < self._relieved_at + RELIEF_S or any(each.report.slow for each in leaders)
@@ -244,13 +257,20 @@ class Spreader:
 class Need(NamedTuple):
     cores: float
     bytes_per_s: float
+    refuses: bool = False
+    """A third of its events."""
 
 
 def need_of(report: PartitionReport, refused_bytes_per_s: int = 0, leader_has_room: bool = True) -> Need:
-    """A log that has little to do refuses events, or finds its node full, for other reasons than its own load."""
-    if report.cores < AIMED_CORES or not report.bytes_per_s:
+    """A log that has little to do refuses events, or finds its node full, for other reasons than its own load.
+
+    But one whose steps are far behind has had its credit cut, and so has less to do than it can take.
+    """
+    is_cut = report.unarchived_bytes > CUT_FROM_BYTES
+    if report.cores < (CUT_CORES if is_cut else AIMED_CORES) or not report.bytes_per_s:
         return Need(report.cores, report.bytes_per_s)
     offered = 1 + REFUSED_WEIGHT * refused_bytes_per_s / report.bytes_per_s
     is_full = not leader_has_room and report.cores >= FILLING_CORES
-    weight = REFUSING_WEIGHT if 2 * refused_bytes_per_s > report.bytes_per_s else FULL_WEIGHT if is_full else 1
-    return Need(report.cores * offered * weight, report.bytes_per_s * offered)
+    refuses = 2 * refused_bytes_per_s > report.bytes_per_s
+    weight = REFUSING_WEIGHT if refuses else FULL_WEIGHT if is_full else 1
+    return Need(report.cores * offered * weight, report.bytes_per_s * offered, refuses)

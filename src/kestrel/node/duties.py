@@ -93,7 +93,7 @@ async def _reach_level(node: Node, partition: Shard) -> None:
 async def _lead_stripes(node: Node, partition: Home) -> None:
     """A partition that has never had stripes runs none of these duties until some are wished for."""
     while not (partition.timeline.spread.serials or layouts.concern(node.view.documents, partition.number)):
-        await asyncio.sleep(until_tick(0.5, node.now().wall_ms / 1000))
+        await asyncio.sleep(until_tick(0.1, node.now().wall_ms / 1000))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(Gatherer(node, partition).run())
         tasks.create_task(_repeat(node, partition, resizing.DUTY, resizing.Resizer().work, 0.1))
