@@ -6,7 +6,7 @@ The machine's load average was 70 to 200, so only answers were judged, and no re
 ## What was found
 
 - [Bug 1600](bugs/bug-1600-receipts-judged-during-a-restore.md): a serving process called receipts lost during a restore. Fixed.
-- [Bug 1601](bugs/bug-1601-return-to-one-log-waits.md): starved steps hold up a return to one log. Open.
+- [Bug 1601](bugs/bug-1601-return-to-one-log-waits.md): starved steps hold up a return to one log. Fixed later.
 - The tests of late answers passed without the rule that drops one after a change of rules. `test_a_late_answer_that_was_counted_under_earlier_rules_is_not_logged` fails without it.
 - Partial rounds make confirmed reads slower when all stripes are slow and uneven. See below.
 - **Seed 1603 of `checks.history` failed,** amid resizes, with a pause, a cut, urgent rules and hung workers. No answer was wrong, but five of 24 logs were never read, and two waits were too long.

@@ -1,6 +1,6 @@
-# Bug 1601: a return to one log waits while steps are very slow
+# Bug 1601: a return to one log waited while steps were very slow
 
-**Open.** 0.6.0 has the same code.
+**Fixed.** 0.6.0 has the bug.
 
 ## Who found it
 
@@ -14,22 +14,28 @@ By the times in the files' names, every partition then went 20 to 50 s without a
 ## Cause
 
 A return to one log pauses impressions for one step. To keep that short, `_shorten_backlog` first runs steps until they stop getting shorter, which takes at least two.
-It gives up when a closing is near, and begins again after it. So a closing and two more steps must fit into a minute.
+It gives up when a closing is near, and begins again after it. So a closing and two more steps had to fit into a minute.
 
-In the simulator, each job of a step was delayed:
+## The first test was partly wrong
 
-| Delay | The return took | Windows |
+It delayed each job of a step by 4.5 s. But the simulator ends every call after 5 s, where a real one has 600. So a stripe's part timed out and was done again and again, which no real node does.
+The test now uses the real time-out. With it, the bug begins at a delay of about 8 s.
+
+## Fix
+
+A step of over 3 s is remembered across a closing, so one more step is enough. Simulated seconds until the partition had one log, one seed each:
+
+| Delay of each job, s | Before | After |
 |---|---|---|
-| 3 s | 36 s | In time |
-| 3.7 s | 50 s | In time |
-| 4.5 s | Over 200 s | One closing was under way at the end |
-| 5.2 s | Over 200 s | Four minutes behind, so staying spread is right |
+| 4.5 | 49 | 38 |
+| 6 | 61 | 48 |
+| 8 | Over 249 | 63 |
+| 10 | Over 249 | 110 |
+| 12 | Over 249 | Over 249 |
+| 14 | 246 | 189 |
 
-## Why it is open
-
-Going ahead would refuse the partition's impressions for a whole slow step. In that run it was 13 s. The partition works meanwhile, and returns once its machines have CPU again.
-Remembering the last step's time across a closing would save one of the two steps. By the files' times, that would not clearly have been enough in that run. It was not built.
+From 12 s on, a closing's four jobs leave no time for even one step. Such steps barely keep up, and one log's would not, so the partition should stay spread.
 
 ## Test
 
-`tests/known_bugs/test_1601_return_to_one_log_waits.py`.
+`tests/simulator/test_slow_return_to_one_log.py`.

@@ -34,6 +34,8 @@ CLAIM_S = 30.0
 """For how long `make_room_for` keeps a partition on one log."""
 SHORT_STEP_S, PROGRESS = 0.3, 0.7
 """Before a return to one log, steps go on until one is that short, or takes over that share of the last one's time."""
+SLOW_STEP_S = 3.0
+"""Such a step is remembered across a closing, since two of them may never fit between one closing and the next."""
 CLOSING_AHEAD_MS = 2000
 """A closing would lengthen that pause by seconds."""
 _LOOK_EVERY_S = 0.1
@@ -59,7 +61,7 @@ class Resizer:
         self._inheritance: Inheritance | None = None
         self._awaited: tuple[Resize | None, float] = None, 0.0
         self._patience_s = WARMING_S
-        self._broken_since = math.inf
+        self._broken_since = self._slow_step_s = math.inf
 
     async def work(self, node: Host, partition: Home) -> bool:
         """A duty."""
@@ -102,7 +104,7 @@ class Resizer:
         if is_broken:  # Some events are refused already.
             return await partition.propose(Drained(plan.position))
         inheritance = Inheritance(node, partition) if not inheritance or inheritance.is_outdated else inheritance
-        shortening = asyncio.create_task(_shorten_backlog(partition, inheritance))
+        shortening = asyncio.create_task(self._shorten_backlog(partition, inheritance))
         try:
             while not shortening.done():
                 if _wanted(node, partition):  # Growing must not wait for steps.
@@ -129,20 +131,20 @@ class Resizer:
             self._patience_s *= 2
         return is_overdue
 
-
-async def _shorten_backlog(partition: Home, inheritance: Inheritance) -> bool:
-    """Returns whether the step in the pause of a return to one log would now be about as short as it can be."""
-    timeline, last_took_s = partition.timeline, math.inf
-    await inheritance.load()
-    while timeline.settings.closed_until(timeline.time + CLOSING_AHEAD_MS) <= timeline.exact_until:
-        began = partition.node.now().monotonic
-        await partition.archive_all_written()
+    async def _shorten_backlog(self, partition: Home, inheritance: Inheritance) -> bool:
+        """Returns whether the step in the pause of a return to one log would now be about as short as it can be."""
+        timeline, last_took_s = partition.timeline, self._slow_step_s
         await inheritance.load()
-        if not SHORT_STEP_S < (took_s := partition.node.now().monotonic - began) < PROGRESS * last_took_s:
-            # If the stripes' steps fall behind, one log's would too.
-            return partition.state.unarchived_steps <= partition.state.steps_at_once and not timeline.closings
-        last_took_s = took_s
-    return False
+        while timeline.settings.closed_until(timeline.time + CLOSING_AHEAD_MS) <= timeline.exact_until:
+            began = partition.node.now().monotonic
+            await partition.archive_all_written()
+            await inheritance.load()
+            if not SHORT_STEP_S < (took_s := partition.node.now().monotonic - began) < PROGRESS * last_took_s:
+                self._slow_step_s = math.inf
+                # If the stripes' steps fall behind, one log's would too.
+                return partition.state.unarchived_steps <= partition.state.steps_at_once and not timeline.closings
+            last_took_s, self._slow_step_s = took_s, took_s if took_s > SLOW_STEP_S else math.inf
+        return False
 
 
 async def _open(

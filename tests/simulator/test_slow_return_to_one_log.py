@@ -1,20 +1,25 @@
-"""A partition whose steps are very slow, though they keep up, never returns to one log."""
+"""Bug 1601: a partition whose steps were very slow, though they kept up, never returned to one log."""
 
 import asyncio
 import itertools
 
-from tests.known_bugs.expecting import known_bug, require
-from tests.simulator import stripes
+import pytest
+
+from tests.simulator import process, stripes
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import jobs_go_through
 from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 
 
-@known_bug("two more steps must fit between the end of a closing and the next one")
-def test_a_partition_returns_to_one_log_although_its_steps_are_starved():
-    async def starve(process, lane, function):
-        await asyncio.sleep(4.5 * (lane == "step"))
+@pytest.mark.parametrize("job_s", [4.5, 8, 10])
+def test_a_partition_returns_to_one_log_although_its_steps_are_starved(job_s, monkeypatch):
+    async def call(network, node, request, reply_type, timeout, bulk=False):
+        """With the real time-out. The simulator's own ends after 5 s, so a slower part would never be answered."""
+        return await process.call(network.world, network.process.name, node, request, timeout)
+
+    async def starve(_, lane, function):
+        await asyncio.sleep(job_s * (lane == "step"))
 
     async def story(world):
         async def send():
@@ -32,5 +37,6 @@ def test_a_partition_returns_to_one_log_although_its_steps_are_starved():
         left.extend(scene.timeline.spread.stripes)
 
     left = []
+    monkeypatch.setattr(process.Network, "call", call)
     simulate(SEED, story)
-    require(not left, "it was still spread after 150 s")
+    assert not left, "it was still spread after 150 s"
