@@ -305,9 +305,9 @@ async def test_overload_pauses_the_helpers_that_share_its_machine_or_have_no_liv
     assert {name: strain.overloaded for name, strain in sent.items()} == {"near": True, "far": False, "spare": True}
 
 
-@pytest.mark.parametrize("cause", ["a closing", "time"])
+@pytest.mark.parametrize("cause", ["a closing", "a backlog", "time"])
 async def test_a_step_leaves_spare_cores_once_it_is_awaited(pool, tmp_path, monkeypatch, cause):
-    policies, state = [], SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
+    policies, state = [], SimpleNamespace(awaits_step=False, is_step_overdue=False, unarchived_bytes=64 * MIB)
     monkeypatch.setattr(os, "sched_setscheduler", lambda pid, policy, _: policies.append(policy))
     monkeypatch.setattr(priority, "SPARE_S", 0.2 if cause == "time" else 600)
     pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None, intake=IDLE)
@@ -315,10 +315,20 @@ async def test_a_step_leaves_spare_cores_once_it_is_awaited(pool, tmp_path, monk
     policies.clear()
     job = asyncio.ensure_future(pool.run("step", wait_for, tmp_path / "go"))
     await until((tmp_path / "go.begun").exists)
-    state.awaits_step = cause == "a closing"
+    state.awaits_step, state.is_step_overdue = cause == "a closing", cause == "a backlog"
     await until(lambda: policies[0] == os.SCHED_IDLE and policies[-1] == os.SCHED_OTHER)
     (tmp_path / "go").touch()
     await job
+
+
+async def test_an_awaited_step_stays_on_spare_cores_while_they_feed_it(monkeypatch):
+    policies, looks = [], []
+    monkeypatch.setattr(priority, "_set_policy", lambda _, policy: policies.append(policy))
+    monkeypatch.setattr(priority, "cpu_s", lambda _: looks.append(1) or time.monotonic())
+    monkeypatch.setattr(priority, "SPARE_S", 600)
+    async with priority.on_spare_cores(SimpleNamespace(pid=0), lambda: True, lambda: True):
+        await until(lambda: len(looks) > 3)
+        assert policies == [os.SCHED_IDLE]
 
 
 async def test_steps_are_never_idle_without_the_right_to_come_back(pool, monkeypatch):
@@ -330,7 +340,7 @@ async def test_steps_are_never_idle_without_the_right_to_come_back(pool, monkeyp
         idled.append(pid)
 
     monkeypatch.setattr(os, "sched_setscheduler", set_policy)
-    state = SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
+    state = SimpleNamespace(awaits_step=False, is_step_overdue=False, unarchived_bytes=64 * MIB)
     pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None, intake=IDLE)
     assert await pool.run("step", compute, 0) not in idled and len(idled) == 1
 

@@ -47,7 +47,7 @@ def test_no_second_has_the_steps_of_many_partitions_and_the_closing_step_is_shor
     assert max(work.values()) < 12 / 3
 
 
-async def waits_to_seal(number, monkeypatch, rows=turns.LARGE_SEAL_ROWS, wanted=0):
+async def waits_to_seal(number, monkeypatch, large=100, wanted=0):
     home, slept = run(number, MINUTE_MS)[0], []
     home.stepping.waiting = wanted
 
@@ -55,7 +55,7 @@ async def waits_to_seal(number, monkeypatch, rows=turns.LARGE_SEAL_ROWS, wanted=
         slept.append(seconds)
 
     with monkeypatch.context() as patched:
-        patched.setattr(type(home.timeline), "select", lambda *_: [SimpleNamespace(rows=rows)])
+        patched.setattr(turns, "LARGE_SEAL_ROWS", large)
         patched.setattr(asyncio, "sleep", sleep)
         await turns.wait_to_seal(home, 1)
     return sum(slept)
@@ -64,4 +64,4 @@ async def waits_to_seal(number, monkeypatch, rows=turns.LARGE_SEAL_ROWS, wanted=
 async def test_large_seals_take_turns_unless_someone_waits(monkeypatch):
     waits = [await waits_to_seal(number, monkeypatch) for number in range(6)]
     assert len({round(2 * each) for each in waits}) == 6 and max(waits) <= turns.SEALS_UNTIL_MS / 1000
-    assert not await waits_to_seal(3, monkeypatch, rows=1000) and not await waits_to_seal(3, monkeypatch, wanted=1)
+    assert not await waits_to_seal(3, monkeypatch, large=1000) and not await waits_to_seal(3, monkeypatch, wanted=1)

@@ -62,6 +62,7 @@ WEIGHED_FROM_BYTES = 2 * STEP_BYTES
 STEP_EVERY_MS = 30_000
 OVERDUE_CLOSING_MS = 75_000
 """An idle partition leaves its step to the next closing, unless log time stands still for this long."""
+LATE_CLOSING_MS = 2000
 CLEAR_AHEAD_MS = 1500
 CLEARED_STEPS = 1 / 4
 """Halfway from the last step to a closing, or this long before it, that much log gets a step of its own.
@@ -317,10 +318,14 @@ class State:
 
     @property
     def awaits_step(self) -> bool:
-        """Whether a window is about to wait for the slow path, or new rules or a second step's worth of log do."""
-        timeline = self.timeline
-        closes = bool(timeline.closings) or self._closes_within(CLEAR_AHEAD_MS // 2)
-        return closes or timeline.archived < self.hurry_until or self.unarchived_steps > 2
+        """Whether a window waits for the slow path, or is about to."""
+        return bool(self.timeline.closings) or self._closes_within(CLEAR_AHEAD_MS // 2)
+
+    @property
+    def is_step_overdue(self) -> bool:
+        """Whether a window has waited long for the slow path, or new rules or a second step's worth of log wait."""
+        is_late = self.closing_lag_ms > LATE_CLOSING_MS
+        return is_late or self.timeline.archived < self.hurry_until or self.unarchived_steps > 2
 
     def _closes_within(self, milliseconds: int) -> bool:
         timeline = self.timeline

@@ -36,7 +36,7 @@ from kestrel.timeline.timeline import Timeline
 T = TypeVar("T")
 
 MOST_INPUTS = 32
-BUSY_ROWS = 2**18
+BUSY_ROWS = 2**17
 """Archives that average this many records fill a full one within `MOST_SPLICED` files, and so are merged only once."""
 MOST_SPLICED = 128
 QUIET_MINUTES = 60

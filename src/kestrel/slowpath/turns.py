@@ -15,8 +15,7 @@ BUSY_STEPS = 0.1
 """A step of less than this share of a full one holds up nobody."""
 SEALS_FROM_MS, SEALS_UNTIL_MS = 500, 5500
 """After the closing. Until a fold has the run, it keeps those ids in memory."""
-LARGE_SEAL_ROWS = 1_000_000
-"""In the last minute that has closed."""
+LARGE_SEAL_ROWS = 500_000
 _GOLDEN_RATIO = 1.618034
 """Its multiples lie evenly between whole numbers, however many partitions there are."""
 _LOOK_EVERY_S = 0.1
@@ -36,8 +35,7 @@ def next_step(home: Home, scale: float) -> Bounds | None:
 
 async def wait_to_seal(home: Home, scale: float) -> None:
     """A seal must come before the next step, so it never waits for longer than that."""
-    closed = home.timeline.select("archive", home.timeline.exact_until - 1, home.timeline.exact_until)
-    if sum(file.rows for file in closed) < LARGE_SEAL_ROWS:
+    if home.timeline.archived - home.timeline.unsealed()[0] < LARGE_SEAL_ROWS:
         return
     due_ms = _closed_at(home) + SEALS_FROM_MS + (SEALS_UNTIL_MS - SEALS_FROM_MS) * _turn(home)
     for _ in range(int(min(due_ms - home.timeline.time, SEALS_UNTIL_MS) / 1000 / _LOOK_EVERY_S)):

@@ -54,7 +54,7 @@ Lane = Literal[
 """Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
 PACES = {"replay": Pace.BUDGETED, "breakdown": Pace.BUDGETED, "audit": Pace.PAUSES, "compact": Pace.SLOWS}
 
-SMALL_STEP_BYTES = 8 << 20
+SMALL_STEP_BYTES = 2 << 20
 QUEUED_JOBS = 1024
 READS_AT_ONCE = 32
 """Sent ahead to a reader's process. One at a time, a busy loop would finish only a job in every few turns."""
@@ -267,15 +267,17 @@ class _Worker:
         if pace := PACES.get(self.lane):
             return self.node.pacer.pacing(process.child.pid, pace, process.meter.collect)
         if self.may_idle and self._steps_can_wait():
-            return on_spare_cores(process.child, self._steps_can_wait)
+            return on_spare_cores(process.child, self._steps_can_wait, self._is_step_awaited)
         return contextlib.nullcontext()
 
     def _steps_can_wait(self) -> bool:
         """A small step holds up nothing, and so need not wait."""
         states = [each.state for each in self.node.partitions.values() if each.leading]
-        return any(each.unarchived_bytes > SMALL_STEP_BYTES for each in states) and not any(
-            each.awaits_step for each in states
-        )
+        is_large = any(each.unarchived_bytes > SMALL_STEP_BYTES for each in states)
+        return is_large and not any(each.is_step_overdue for each in states)
+
+    def _is_step_awaited(self) -> bool:
+        return any(each.state.awaits_step for each in self.node.partitions.values() if each.leading)
 
     async def _exchange(self, job: list[bytes]) -> tuple[bool, Any]:
         try:

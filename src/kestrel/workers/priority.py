@@ -10,11 +10,14 @@ from pathlib import Path
 
 import psutil
 
+from kestrel.python import cpu_s
 from kestrel.times import until_tick
 from kestrel.workers.forking import Child
 
 SPARE_S = 2.0
 """A step that spare cores have not finished by then competes for the others."""
+LEAST_SHARE, JUDGED_AFTER_S = 0.15, 0.25
+"""One that windows wait for does so as soon as it has had less than this share of a core."""
 _AUTOGROUP = Path("/proc/self/autogroup")
 _TRIES = 100
 
@@ -26,16 +29,22 @@ def can_return_from_idle(child: Child) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def on_spare_cores(child: Child, can_wait: Callable[[], bool]) -> AsyncIterator[None]:
+async def on_spare_cores(
+    child: Child, can_wait: Callable[[], bool], is_awaited: Callable[[], bool]
+) -> AsyncIterator[None]:
     """For a while, Linux treats the child's core as free: live work is woken there, and takes it at once.
 
     At any ordinary priority, live work would queue behind it. See `journal/pacing-by-one-signal.md`.
     """
 
     async def watch() -> None:
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(OSError):  # Which includes the time-out.
+            began, used_s = time.monotonic(), cpu_s(child.pid)
             async with asyncio.timeout(SPARE_S):
                 while can_wait():
+                    is_judged = (elapsed_s := time.monotonic() - began) > JUDGED_AFTER_S and is_awaited()
+                    if is_judged and cpu_s(child.pid) - used_s < LEAST_SHARE * elapsed_s:
+                        break
                     await asyncio.sleep(until_tick())
         _set_policy(child, os.SCHED_OTHER)
 
