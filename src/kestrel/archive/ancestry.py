@@ -4,7 +4,7 @@
 that minute to the end of its own period, apart from those that had expired before `Origin.start`.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,10 +14,12 @@ from kestrel.archive.parquet import Origin, origin_of
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
+_TAG_BYTES = 8
+
 
 def origin_for(store: FileStore, archives: Sequence[FileRef], position: int, start: int) -> Origin:
     """For the first file that a merge of these archives writes."""
-    tags, names_all = {0: b"".join(_tag(file) for file in archives)}, True
+    tags, names_all = {0: b"".join(_tag(file.name) for file in archives)}, True
     for file in archives:
         earlier = origin_of(store.path(file.name))
         names_all &= earlier.names_all if earlier else file.level == 0
@@ -34,10 +36,19 @@ def following(origin: Origin | None, written: Iterable[FileRef]) -> Origin | Non
 
 def inherited_from(origin: Origin, archive: FileRef) -> int | None:
     """The first minute from which the file holds that archive's records. None if it names no such ancestor."""
-    (tag,) = np.frombuffer(_tag(archive), np.uint64)
+    (tag,) = np.frombuffer(_tag(archive.name), np.uint64)
     minutes = (max(minute, origin.start) for minute, tags in origin.ancestors if tag in np.frombuffer(tags, np.uint64))
     return min(minutes, default=None)
 
 
-def _tag(archive: FileRef) -> bytes:
-    return xxh3_64_digest(archive.name.encode())
+def inputs_among(origin: Origin, names: Iterable[str]) -> Iterator[str]:
+    """The merge's inputs in their order, and then earlier ancestors. It ends at the first that is not among these."""
+    by_tag, tags = {_tag(name): name for name in names}, dict(origin.ancestors).get(0, b"")
+    for start in range(0, len(tags), _TAG_BYTES):
+        if (name := by_tag.get(tags[start : start + _TAG_BYTES])) is None:
+            return
+        yield name
+
+
+def _tag(name: str) -> bytes:
+    return xxh3_64_digest(name.encode())

@@ -147,13 +147,30 @@ def _reporting_damage(path: Source) -> Iterator[None]:
         raise damage_in(path) from error
 
 
-def read_footer(file: BinaryIO, wanted: thrift.Wanted = None) -> tuple[thrift.Fields, int]:
-    """Parquet's footer, and the offset at which it begins."""
+def _footer_bounds(file: BinaryIO) -> tuple[int, int]:
     end = file.seek(max(0, file.seek(0, os.SEEK_END) - 8))
     if (start := end - int.from_bytes(file.read(4), "little")) < 0:
         raise ValueError("the footer is longer than the file")
+    return start, end
+
+
+def footer_start(file: BinaryIO) -> int:
+    return _footer_bounds(file)[0]
+
+
+def read_footer(file: BinaryIO, wanted: thrift.Wanted = None) -> tuple[thrift.Fields, int]:
+    """Parquet's footer, and the offset at which it begins."""
+    start, end = _footer_bounds(file)
     file.seek(start)
     return thrift.decode(file.read(end - start), wanted), start
+
+
+def origin_in(footer: memoryview) -> Origin | None:
+    """Unverified, so only a hint."""
+    with suppress(*pages.FAILURES, msgspec.DecodeError):
+        text = metadata_of(thrift.decode(bytes(footer), {FILE_METADATA: None}))[_LISTING.encode()]
+        return msgspec.json.decode(text, type=_Listing).origin
+    return None
 
 
 def metadata_of(footer: thrift.Fields) -> dict[bytes, bytes]:

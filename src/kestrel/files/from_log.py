@@ -35,10 +35,14 @@ def is_worth_a_try(ref: FileRef) -> bool:
     return is_new and ref.size >= max(MIB, LEAST_RECORD_BYTES * ref.rows)
 
 
-async def pages_of(ref: FileRef, pull: Pull) -> list[copied.Page]:
+async def footer_of(ref: FileRef, pull: Pull) -> memoryview | None:
     end = ref.size - _TRAILER_BYTES
     size = int.from_bytes((await pull(_TRAILER_BYTES, end))[:4], "little")
-    return copied.listed_in(await pull(size, end - size)) if 0 < size <= min(end, _MOST_FOOTER_BYTES) else []
+    return await pull(size, end - size) if 0 < size <= min(end, _MOST_FOOTER_BYTES) else None
+
+
+async def pages_of(ref: FileRef, pull: Pull) -> list[copied.Page]:
+    return copied.listed_in(footer) if (footer := await footer_of(ref, pull)) else []
 
 
 def find(pages: list[copied.Page], logs: Iterable[Iterable[Entry]]) -> Pieces:

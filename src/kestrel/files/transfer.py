@@ -26,7 +26,7 @@ from kestrel.errors import (
     Unreachable,
     Unreadable,
 )
-from kestrel.files import from_log
+from kestrel.files import from_inputs, from_log
 from kestrel.files.host import Host
 from kestrel.files.pipeline import Pipeline, Window
 from kestrel.limits import FREE_DISK_BYTES, MIB
@@ -409,7 +409,20 @@ class Transfers:
             pieces = await self._copies.run(from_log.find, pages, self._logs_for(ref))
             with contextlib.suppress(Damaged):  # The fault may lie in the pieces.
                 return await self._write(source, ref, urgency, partial(from_log.read, ref, pieces, pull))
+        footer = await from_log.footer_of(ref, pull) if from_inputs.is_worth_a_try(ref) else None
+        if footer and (stretches := await self._copies.run(from_inputs.find, self._copies.store, ref, footer)):
+            with contextlib.suppress(Damaged):
+                return await self._write(source, ref, urgency, partial(self._splice, ref, urgency, stretches, pull))
         await self._write(source, ref, urgency, pull)
+
+    async def _splice(
+        self, ref: FileRef, urgency: Urgency, own: list[from_inputs.Stretch], pull: from_log.Pull, size: int, start: int
+    ) -> memoryview:
+        end, middle, here = min(start + size, ref.size), max(start, min(start + size, own[-1].end)), b""
+        if start < middle:
+            await self._await_turn(ref, urgency, middle - start, start)
+            here = await self._copies.run(from_inputs.read, own, start, middle)
+        return memoryview(here + await pull(end - middle, middle) if middle < end else here)
 
     def _logs_for(self, ref: FileRef) -> list[Iterator[Entry]]:
         return [
@@ -425,13 +438,16 @@ class Transfers:
         with contextlib.closing(Pipeline(read, ref.size, size, trip_s, self._window)) as pipeline:
             await self._copies.write(ref, pipeline.chunk_at)
 
-    async def _pull(self, source: str, ref: FileRef, urgency: Urgency, size: int, offset: int) -> memoryview:
+    async def _await_turn(self, ref: FileRef, urgency: Urgency, size: int, offset: int) -> None:
         if urgency is not Urgency.NOW and not self.has_room(ref.size - offset):
             raise Overloaded(f"the disk of node {self._node.name} is nearly full")
         while (download := self._downloads.get(ref.name)) and (early_s := download.early_s(offset / max(1, ref.size))):
             await asyncio.sleep(min(early_s, _LONGEST_NAP_S))
+        await self.pace(urgency, min(size, ref.size - offset))
+
+    async def _pull(self, source: str, ref: FileRef, urgency: Urgency, size: int, offset: int) -> memoryview:
+        await self._await_turn(ref, urgency, size, offset)
         request = ReadChunk(ref, offset, urgency, size)
-        await self.pace(urgency, min(request.size, ref.size - offset))
         timeout = LAST_RESORT_TIMEOUT_S if source in self._silent else CHUNK_TIMEOUT_S
         chunk = await self._node.network.call(source, request, memoryview, timeout, bulk=True)
         self.bytes_received += len(chunk)
