@@ -16,6 +16,7 @@ import uvloop
 
 from kestrel.callbacks import fail_on_callback_errors
 from kestrel.gateway.briefing import Briefing, Line, Report, Setup, read_setup
+from kestrel.huge_pages import gather_while_busy
 from kestrel.logs import start_logging
 from kestrel.net.loop import Loop
 
@@ -55,4 +56,4 @@ async def _serve(start: Start, line: socket.socket, end: socket.socket, channel:
     async with asyncio.TaskGroup() as tasks:
         briefings = Line(Briefing, follow, lambda: os._exit(0))
         await loop.connect_accepted_socket(lambda: briefings, line)
-        await asyncio.Event().wait()
+        await gather_while_busy()

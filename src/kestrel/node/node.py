@@ -50,6 +50,7 @@ from kestrel.files import ownership
 from kestrel.files.files import Files
 from kestrel.gateway import service
 from kestrel.http.api import Api
+from kestrel.huge_pages import gather_while_busy
 from kestrel.ingest.rejections import Rejections
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
@@ -244,6 +245,7 @@ class Node:
             "asking for etcd's time": partial(other_clocks.ask_store, self),
             upgrading.DUTY: partial(upgrading.shut_out_previous_release, self),
             "releasing memory": release_now_and_then,
+            "gathering huge pages": gather_while_busy,
             "watching memory": self._memory.run,
         }
         for name, duty in upkeep.items():

@@ -3,15 +3,20 @@
 import asyncio
 import contextlib
 import ctypes
+import os
+import time
 from pathlib import Path
 
 import psutil
 import pyarrow as pa
 
+from kestrel import huge_pages
+
 KEPT_BYTES = 512 * 1024 * 1024
 BUFFER_BYTES = 32 * 1024 * 1024
 """A node maps a larger buffer by itself. glibc allows no higher threshold."""
 RELEASE_EVERY_S = 30.0
+_STEADY_GROWTH = 9 / 8
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
@@ -53,7 +58,15 @@ def volunteer_for_oom_killer(score: int) -> None:
 
 
 async def release_now_and_then() -> None:
-    """For a node, whose rebuilds, recounts and bursts leave gaps in its heap that no threshold reaches."""
+    """For a node, whose rebuilds, recounts and bursts leave gaps in its heap that no threshold reaches.
+
+    Under a steady load it would only fault the same gaps in again, and lose the huge pages around them.
+    """
+    least = heap_bytes(os.getpid())
     while True:
+        used_s = time.process_time()
         await asyncio.sleep(RELEASE_EVERY_S)
-        await asyncio.to_thread(release_freed_memory)
+        least = min(least, size := heap_bytes(os.getpid()))
+        if size > _STEADY_GROWTH * least or time.process_time() < used_s + huge_pages.BUSY * RELEASE_EVERY_S:
+            await asyncio.to_thread(release_freed_memory)
+            least = size

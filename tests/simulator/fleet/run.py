@@ -86,6 +86,7 @@ def _machine():
         "kestrel.node.log_rereading.stretches": lambda partition: (),
         "kestrel.node.node.Network": Network,
         "kestrel.node.node.Workers": Workers,
+        "kestrel.node.node.gather_while_busy": never,
         "kestrel.node.node.release_now_and_then": never,
         "kestrel.node.node.scrub_logs": never,
         "kestrel.node.node.MemoryGuard.run": lambda self: never(),
