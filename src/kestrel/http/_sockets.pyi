@@ -20,7 +20,7 @@ class Records:
         """Returns what `make` does, and keeps it for `attach`."""
     def attach(self) -> bool:
         """From now on the object's records pass through this one, and not its memory buffers. False if they can't."""
-    def open(self, received: bytes, /) -> bytes | None:
+    def open(self, received: bytes | memoryview, /) -> bytes | None:
         """The content of the records that are now whole. None after a bad one."""
     def seal(self, content: bytes | memoryview, /) -> bytes:
         """Its records, behind any that OpenSSL has made meanwhile."""

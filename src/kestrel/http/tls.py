@@ -1,4 +1,4 @@
-"""One client's TLS session. OpenSSL works on memory here, so the caller reads and writes the socket as for plain HTTP.
+"""One TLS session. OpenSSL works on memory here, so the caller reads and writes the socket as for plain HTTP.
 
 A request then takes one system call each way. After the handshake, native code calls the same OpenSSL directly, which
 needs no interpreter. See `journal/tls-in-the-node.md` and `journal/requests-without-python.md`.
@@ -15,6 +15,8 @@ from functools import partial
 from kestrel import limits
 from kestrel.http import _sockets
 
+READ_BYTES = 128 * limits.KIB
+"""The most that is decrypted at once."""
 _CONTENT_BYTES = 160 * limits.KIB
 """Room for the longest read, and for the record that an earlier read began."""
 _MOST_UNSENT_BYTES = 16 * limits.KIB
@@ -46,9 +48,10 @@ class Session(_sockets.Records):
 
     __slots__ = ("_content", "_incoming", "_is_attached", "_outgoing", "_raw", "_tls", "_unread", "_unsent")
 
-    def __init__(self, context: ssl.SSLContext, raw: socket.socket) -> None:
+    def __init__(self, context: ssl.SSLContext, raw: socket.socket, hostname: str | None = None) -> None:
+        """It is the server's side, unless it is given the name that the server's certificate must hold."""
         self._incoming, self._outgoing, self._content = _buffers.all
-        self._tls = self.wrap(partial(context.wrap_bio, self._incoming, self._outgoing, server_side=True))
+        self._tls = self.wrap(partial(context.wrap_bio, self._incoming, self._outgoing, hostname is None, hostname))
         self._raw, self.descriptor, self._is_attached = raw, raw.fileno(), False
         self._unread = b""
         """Records that came behind the handshake."""
@@ -68,14 +71,15 @@ class Session(_sockets.Records):
         finally:
             self._unread, self._unsent = self._incoming.read(), self._outgoing.read()
 
-    def decrypt(self, received: bytes) -> bytes:
-        """The content of the records that are now whole. Takes 128 KiB at most, and raises `OSError` for a bad one."""
-        received, self._unread = self._unread + received, b""
+    def decrypt(self, received: bytes | memoryview) -> bytes:
+        """The content of the records that are now whole. Raises `OSError` for a bad one."""
+        if self._unread:
+            received, self._unread = self._unread + received, b""
         if (content := self.open(received) if self._is_attached else self._decrypt_in_python(received)) is None:
-            raise ssl.SSLError("the client has sent a bad record")
+            raise ssl.SSLError("the other side has sent a bad record")
         return content
 
-    def _decrypt_in_python(self, received: bytes) -> bytes:
+    def _decrypt_in_python(self, received: bytes | memoryview) -> bytes:
         incoming, content, size = self._incoming, self._content, 0
         try:
             incoming.write(received)

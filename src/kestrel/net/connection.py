@@ -25,6 +25,7 @@ from kestrel.keyring import Keyring
 from kestrel.net import codec, frames
 from kestrel.net.admission import Admission, Origin
 from kestrel.net.callers import Caller
+from kestrel.net.encryption import Encryption
 from kestrel.net.frames import Frame, Kind, Malformed
 from kestrel.topics import topic_of
 
@@ -38,10 +39,8 @@ REPLY_BUFFER_BYTES = 16 * 1024 * 1024
 _MOST_PROOFS = 8
 _JOINED_BYTES = 32 * 1024
 """Under TLS each piece would be a record of its own, which costs both ends more than copying so much."""
-_ENCRYPTED_BYTES = 256 * 1024
-"""At once, so that the records are still in the processor's cache when they are sent."""
-_READ_BYTES = 320 * 1024
-"""More than the loop takes from a socket at once, so that no decrypted rest has to wait for its next iteration."""
+_MESSAGE, _FIRST_RARE_KIND = Kind.MESSAGE, Kind.PROOFS
+"""Looking a member up in its class is slow."""
 
 
 @lru_cache(maxsize=4096)
@@ -88,10 +87,10 @@ class Welcome(Struct, frozen=True):
 
 
 class _Arriving(threading.local):
-    """All of a thread's connections read into one buffer. Otherwise each TLS record would allocate 256 KiB."""
+    """All of a thread's connections read into one buffer."""
 
     def __init__(self) -> None:
-        self.buffer = memoryview(bytearray(_READ_BYTES))
+        self.buffer = memoryview(bytearray(Encryption.read_bytes))
 
 
 _arriving = _Arriving()
@@ -111,6 +110,9 @@ class Connection(asyncio.BufferedProtocol):
         """The peer's, once it has proven the secret."""
         self.refusal = ""
         """Why one side took the other for a stranger, although they share a secret."""
+        self.encryption: Encryption | None = None
+        """Set it before the connection is made."""
+        self.tls_error: OSError | ValueError | None = None
         self._identity = identity
         self._counters = counters
         self._nonce = secrets.token_bytes(16)
@@ -125,10 +127,31 @@ class Connection(asyncio.BufferedProtocol):
         self._counters.connections += 1
         self._counters.connections_opened += 1
         self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
+        if self.encryption is None:
+            self._begin()
+            return
+        try:
+            self.encryption.begin(self.transport, self._begin)
+        except (OSError, ValueError) as error:  # The second, for a name that no certificate could hold.
+            self._fail_tls(error)
+
+    def _begin(self) -> None:
+        """Frames can pass from now on. The greeting has as much time as TLS had."""
+        self._deadline.cancel()
+        self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
+
+    def _fail_tls(self, error: OSError | ValueError) -> None:
+        self.tls_error = error.with_traceback(None)
+        if self.proven:
+            _log_refusal(self.peer, str(error), minute=int(time.monotonic()) // 60)
+            self.abort()
+        else:
+            self.transport.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._counters.connections -= 1
         self._deadline.cancel()
+        self.encryption = None  # It may refer back to this object.
         if self._admitting:
             self._admitting.cancel()
 
@@ -136,18 +159,25 @@ class Connection(asyncio.BufferedProtocol):
         return _arriving.buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._counters.bytes_received += nbytes
         try:
-            for frame in self._reader.feed(_arriving.buffer[:nbytes]):
-                if frame.kind == Kind.REFUSAL and self._transcript:
+            data = self.encryption.read(_arriving.buffer[:nbytes]) if self.encryption else _arriving.buffer[:nbytes]
+        except OSError as error:
+            self._fail_tls(error)
+            return
+        self._counters.bytes_received += len(data)
+        try:
+            for frame in self._reader.feed(data):
+                if self.proven and frame.kind < _FIRST_RARE_KIND:
+                    self._counters.messages_received += 1
+                    self._receive(frame)
+                elif frame.kind == Kind.REFUSAL and self._transcript:
                     self._part(codec.decode(frame.body, str))
                 elif frame.kind == Kind.PROOFS and self._peer_proofs:
                     self._take_proofs(codec.decode(frame.body, list[bytes]), "it no longer has a cluster secret")
                 elif not self.proven:
                     self._greet(frame)
                 else:
-                    self._counters.messages_received += 1
-                    self._receive(frame)
+                    raise Malformed(f"no frame is of kind {frame.kind}")
         except Malformed as error:
             self._counters.malformed += 1
             self.other_release = isinstance(error, frames.OtherRelease) and not self.proven
@@ -157,15 +187,11 @@ class Connection(asyncio.BufferedProtocol):
     def write(self, kind: Kind, topic: int, call: int, body: bytes) -> None:
         if not self.transport.is_closing():
             header, body = frames.pack(kind, topic, call, body)
-            if len(body) <= _JOINED_BYTES:
-                self.transport.write(header + body)
-            elif len(body) > _ENCRYPTED_BYTES and self.transport.get_extra_info("ssl_object"):
-                self.transport.writelines((header, (view := memoryview(body))[:_ENCRYPTED_BYTES]))
-                for start in range(_ENCRYPTED_BYTES, len(body), _ENCRYPTED_BYTES):
-                    if not self.transport.is_closing():
-                        self.transport.write(view[start : start + _ENCRYPTED_BYTES])
+            pieces = (header + body,) if len(body) <= _JOINED_BYTES else (header, body)
+            if self.encryption:
+                self.encryption.write(*pieces)
             else:
-                self.transport.writelines((header, body))
+                self.transport.writelines(pieces)
             self._counters.messages_sent += 1
             self._counters.bytes_sent += len(header) + len(body)
 
@@ -175,7 +201,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def send(self, message: object) -> None:
         """As a `Session`."""
-        self.write(Kind.MESSAGE, topic_of(type(message)), 0, codec.encode(codec.for_peer(message, self.origin.level)))
+        self.write(_MESSAGE, topic_of(type(message)), 0, codec.encode(codec.for_peer(message, self.origin.level)))
 
     def abort(self) -> None:
         self.transport.abort()
@@ -265,8 +291,11 @@ class Accepted(Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.transport.set_write_buffer_limits(REPLY_BUFFER_BYTES)
-        self.write(Kind.CHALLENGE, 0, 0, self._nonce)
         self._changed(self, True)
+
+    def _begin(self) -> None:
+        super()._begin()
+        self.write(Kind.CHALLENGE, 0, 0, self._nonce)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -369,7 +398,7 @@ class Dialled(Connection):
         self.greeted.set()
 
     def _receive(self, frame: Frame) -> None:
-        if frame.kind == Kind.MESSAGE:
+        if frame.kind == _MESSAGE:
             self._deliver(self, frame)
             return
         if frame.kind not in (Kind.REPLY, Kind.ERROR):

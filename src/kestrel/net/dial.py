@@ -8,6 +8,7 @@ from contextlib import suppress
 from kestrel.errors import Unreachable
 from kestrel.hosts import certified_name, look_up
 from kestrel.net.connection import HANDSHAKE_S, Dialled
+from kestrel.net.encryption import Encryption
 
 CONNECT_S = 0.9
 """A fresh attempt every second finds a healed network sooner than TCP's own retries, which back off."""
@@ -16,19 +17,16 @@ CONNECT_S = 0.9
 async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) -> None:
     host, port = _split(address)
     sock = await _connect(host, port)
-    await asyncio.get_running_loop().create_connection(
-        lambda: connection,
-        sock=sock,
-        ssl=tls,
-        server_hostname=certified_name(host) if tls else None,
-        ssl_handshake_timeout=HANDSHAKE_S if tls else None,
-    )
+    connection.encryption = Encryption(tls, certified_name(host)) if tls else None
+    await asyncio.get_running_loop().create_connection(lambda: connection, sock=sock)
     try:
         await connection.greeted.wait()
     finally:
         if not connection.usable:
             connection.abort()
     if not connection.usable:
+        if connection.tls_error:
+            raise connection.tls_error
         unexplained = "no handshake; it is stalled, or differs in its name, cluster secret or TLS setting"
         raise Unreachable(connection.refusal or unexplained)
 

@@ -4,6 +4,7 @@ import struct
 from collections.abc import Iterator
 from enum import IntEnum
 
+import numpy as np
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
@@ -13,6 +14,7 @@ HANDSHAKE_BYTES = 2048
 
 _FIELDS = struct.Struct("<BBxxIII")  # version, kind, body length, topic, call
 _HEADER = struct.Struct("<BBxxIIIQ")  # the same, and a checksum of them and the body
+_FIELDS_BYTES, _HEADER_BYTES = _FIELDS.size, _HEADER.size
 
 
 class Kind(IntEnum):
@@ -60,29 +62,28 @@ class FrameReader:
         self._filled = 0
 
     def feed(self, data: bytes | memoryview) -> Iterator[Frame]:
-        rest = memoryview(data)
-        while rest:
-            if lacking := _HEADER.size - len(self._header):
-                self._header += rest[:lacking]
-                if len(rest) < lacking:
+        at, size = 0, len(data)
+        while at < size:
+            if lacking := _HEADER_BYTES - len(self._header):
+                self._header += data[at : at + lacking]
+                if (at := at + lacking) > size:
                     return
-                rest = rest[lacking:]
             version, kind, length, topic, call, checksum = _HEADER.unpack(header := self._header)
             if version != VERSION:
                 raise OtherRelease(f"the peer speaks protocol {version}, not {VERSION}; run one release on all nodes")
             if length > self.limit:
                 raise Malformed(f"a frame of {length} bytes is over the limit of {self.limit}")
-            piece, rest = rest[: length - self._filled], rest[length - self._filled :]
-            if len(piece) == length:
-                body = memoryview(piece.tobytes())
+            if self._body is None and at + length <= size:
+                body = memoryview(bytes(data[at : (at := at + length)]))
             else:
-                body = self._body = self._body or memoryview(bytearray(length))
+                body = self._body = self._body or np.empty(length, np.uint8).data  # A bytearray would be cleared first.
+                piece = memoryview(data)[at : (at := at + length - self._filled)]
                 body[self._filled : self._filled + len(piece)] = piece
                 self._filled += len(piece)
                 if self._filled < length:
                     return
-                body = body.toreadonly()
-            self._header, self._body, self._filled = b"", None, 0
-            if xxh3_64_intdigest(body, xxh3_64_intdigest(header[: _FIELDS.size])) != checksum:
+                body, self._body, self._filled = body.toreadonly(), None, 0
+            self._header = b""
+            if xxh3_64_intdigest(body, xxh3_64_intdigest(header[:_FIELDS_BYTES])) != checksum:
                 raise Malformed("a frame failed its checksum")
             yield Frame(kind, topic, call, body)

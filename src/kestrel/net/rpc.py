@@ -13,6 +13,7 @@ from kestrel.net.admission import Admission, Unchecked
 from kestrel.net.callers import Caller, set_caller
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
 from kestrel.net.dial import dial, only_listens
+from kestrel.net.encryption import Encryption
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.session import Session
@@ -73,10 +74,14 @@ class Network:
         self._is_closed = False
 
     async def start(self, host: str, port: int) -> None:
-        accept = partial(Accepted, self._identity, self.counters, self._track, self._receive)
-        loop = asyncio.get_running_loop()
         tls = self._tls.server_context() if self._tls else None
-        self._server = await loop.create_server(accept, host, port, ssl=tls, backlog=4096)
+
+        def accept() -> Accepted:
+            connection = Accepted(self._identity, self.counters, self._track, self._receive)
+            connection.encryption = Encryption(tls) if tls else None
+            return connection
+
+        self._server = await asyncio.get_running_loop().create_server(accept, host, port, backlog=4096)
         self.port = self._server.sockets[0].getsockname()[1]
         self._spawn(self._close_idle_links())
 

@@ -86,11 +86,12 @@ static PyObject *records_attach(Records *self, PyObject *unused) {
     return PyBool_FromLong(self->bio != NULL);
 }
 
-static PyObject *records_open(Records *self, PyObject *args) {
+static PyObject *records_open(Records *self, PyObject *received) {
     uint8_t content[CONTENT_BYTES];
-    Slice received;
-    if (!PyArg_ParseTuple(args, "y#", &received.at, &received.size)) return NULL;
-    ssize_t size = self->bio ? open_records(self, received, content) : -1;
+    Py_buffer view;
+    if (PyObject_GetBuffer(received, &view, PyBUF_SIMPLE) < 0) return NULL;
+    ssize_t size = self->bio ? open_records(self, (Slice){view.buf, view.len}, content) : -1;
+    PyBuffer_Release(&view);
     return PyErr_Occurred() ? NULL : Py_BuildValue("y#", size < 0 ? NULL : content, size);
 }
 
@@ -115,5 +116,5 @@ PyTypeObject RecordsType = {
                                   {"is_over", T_BOOL, offsetof(Records, is_over)}, {0}},
     .tp_methods = (PyMethodDef[]){{"wrap", (PyCFunction)records_wrap, METH_O}, {"seal", (PyCFunction)records_seal, METH_O},
                                   {"attach", (PyCFunction)records_attach, METH_NOARGS},
-                                  {"open", (PyCFunction)records_open, METH_VARARGS}, {0}},
+                                  {"open", (PyCFunction)records_open, METH_O}, {0}},
 };
