@@ -1,0 +1,102 @@
+"""Peers' TLS, also against the event loop's own layer, which the previous release uses."""
+
+import asyncio
+import random
+import ssl
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.bench import tls as certificates
+from kestrel.errors import Unconfirmed, Unreachable
+from kestrel.http import tls
+from kestrel.net import connection
+from tests.net.test_rpc import Echo, start  # noqa: F401
+from tests.storage.waiting import until
+
+
+@pytest.fixture(params=["native", "through ssl"])
+def contexts(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(tls, "IS_NATIVE", tls.IS_NATIVE and request.param == "native")
+    certificates.certify(tmp_path, ["127.0.0.1"])
+    cert, key = certificates.files_in(tmp_path)
+    server, client = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH), ssl.create_default_context(cafile=cert)
+    server.load_cert_chain(cert, key)
+    return SimpleNamespace(server_context=lambda: server, client_context=lambda: client)
+
+
+@pytest.fixture
+async def between(start):  # noqa: F811
+    """Puts a proxy before node b. It passes each piece that comes from the caller through `change`."""
+    servers, writers = [], []
+
+    async def copy(reader, writer, change):
+        writers.append(writer)
+        try:
+            while data := await reader.read(random.Random(len(writers)).choice([1000, 70_000])):
+                writer.write(change(data))
+                await writer.drain()
+        except OSError:
+            pass
+        writer.close()
+
+    async def put(change=bytes, contexts=None):
+        port = start.ports["b"]
+
+        async def serve(reader, writer):
+            far = await asyncio.open_connection("127.0.0.1", port, ssl=contexts and contexts.client_context())
+            await asyncio.gather(copy(reader, far[1], change), copy(far[0], writer, bytes))
+
+        servers.append(await asyncio.start_server(serve, "127.0.0.1", 0, ssl=contexts and contexts.server_context()))
+        start.ports["b"] = servers[-1].sockets[0].getsockname()[1]
+
+    yield put
+    for server in servers:
+        server.close()
+    for writer in writers:
+        writer.transport.abort()
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def test_both_sides_understand_another_layer(start, between, contexts, version):  # noqa: F811
+    contexts.server_context().maximum_version = version
+    a, b = await start("a", tls=contexts), await start("b", tls=contexts)
+    await between(contexts=contexts)
+    requests = [Echo(random.Random(size).randbytes(size)) for size in (0, 16_360, 32_768, 131_072, 3_000_000, 1)]
+    assert await asyncio.gather(*(a.call("b", request, Echo, 30) for request in requests)) == requests
+    await a.close()
+    await until(lambda: not b.counters.connections)
+
+
+async def test_nothing_passes_in_the_clear_and_a_changed_record_ends_the_connection(start, between, contexts):  # noqa: F811
+    seen, flips = bytearray(), []
+
+    def change(data):
+        seen.extend(data)
+        return data[:-1] + bytes([data[-1] ^ flips.pop()]) if flips else data
+
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    await between(change)
+    for request in Echo(b"a user's address"), Echo(b"a user's address" * 20_000):
+        assert await a.call("b", request, Echo, 30) == request
+    assert len(seen) > 320_000 and b"address" not in seen
+    flips.append(1)
+    with pytest.raises(Unconfirmed, match="disconnected"):
+        await a.call("b", Echo(), Echo, 30)
+    assert await a.call("b", Echo(b"again"), Echo, 30) == Echo(b"again")
+
+
+async def test_a_certificate_for_another_host_is_refused(start, contexts, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("kestrel.net.dial.certified_name", lambda host: "another.example")
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    with pytest.raises(Unreachable, match=r"another\.example"):
+        await a.call("b", Echo(), Echo, 30)
+
+
+@pytest.mark.parametrize(("caller", "callee"), [(True, False), (False, True)])
+async def test_tls_on_one_side_only_is_refused(start, contexts, monkeypatch, caller, callee):  # noqa: F811
+    monkeypatch.setattr(connection, "HANDSHAKE_S", 0.2)
+    a, b = await start("a", tls=contexts if caller else None), await start("b", tls=contexts if callee else None)
+    with pytest.raises(Unreachable):
+        await a.call("b", Echo(), Echo, 30)
+    await until(lambda: a.counters.connections == b.counters.connections == 0)
