@@ -18,7 +18,7 @@ BUSY = 0.15
 _HUGE_BYTES = 2 << 20
 _PAGES = _HUGE_BYTES // mmap.PAGESIZE
 _DENSE = 7 / 8
-_MOST_S = 0.1
+_MOST_S = 0.05
 """Of CPU time for one pass. On a fragmented machine, the kernel may have to move other pages first."""
 _MADV_COLLAPSE = 25
 """From Linux 6.1 on. An earlier kernel refuses it, and nothing changes."""
@@ -37,8 +37,11 @@ def are_allowed() -> bool:
 
 
 def _dense_stretches() -> Iterator[int]:
-    """Their addresses. Neither call that takes one changes what is stored there, so an outdated one does no harm."""
-    for line in Path("/proc/self/maps").read_bytes().splitlines():
+    """Their addresses. Neither call that takes one changes what is stored there, so an outdated one does no harm.
+
+    The interpreter's objects gain the most, and lie above the heap.
+    """
+    for line in reversed(Path("/proc/self/maps").read_bytes().splitlines()):
         if line.endswith((b" 00:00 0 ", b" [heap]")) and b" rw-p " in line:
             start, end = (int(each, 16) for each in line.partition(b" ")[0].split(b"-"))
             if not (stretches := range(start + -start % _HUGE_BYTES, end - _HUGE_BYTES + 1, _HUGE_BYTES)):

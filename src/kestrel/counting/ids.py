@@ -54,9 +54,11 @@ def zeros(size: int, huge_pages: bool = True) -> Bytes:
         memory = np.zeros(size + _LINE_BYTES, UINT8)
         return memory[-memory.ctypes.data % _LINE_BYTES :][:size]
     mapped = mmap.mmap(-1, -(-size // _HUGE_PAGE) * _HUGE_PAGE, mmap.MAP_PRIVATE)
-    if huge_pages:
-        with contextlib.suppress(OSError):  # A kernel without them.
+    with contextlib.suppress(OSError):  # A kernel without them.
+        if huge_pages:
             mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE)
+        else:  # Or `huge_pages.py` would copy it.
+            mapped.madvise(mmap.MADV_NOHUGEPAGE)
     return np.frombuffer(mapped, UINT8, size)
 
 
