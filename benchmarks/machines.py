@@ -43,6 +43,7 @@ from unittest.mock import patch
 
 import msgspec
 import psutil
+import zstandard
 from msgspec import Struct
 
 from benchmarks import profiles, scrapes
@@ -112,9 +113,15 @@ class Observed(Struct):
     host: str
     faults: tuple[str, ...]
     usage: Measures
-    counters: dict[str, float]
     metrics: dict[str, float]
     processes: list[profiles.Used]
+    seconds: list[dict[str, float]]
+    """The rise of the kernel's counters in each."""
+    loops: dict[str, list[profiles.Clocks]]
+
+    @property
+    def counters(self) -> defaultdict[str, float]:
+        return defaultdict(float, {name: sum(second[name] for second in self.seconds) for name in self.seconds[0]})
 
 
 @contextmanager
@@ -181,6 +188,7 @@ def kernel_counters(host: str) -> dict[str, float]:
         "bytes": network.bytes_sent + network.bytes_recv,
         "written": 512 * sum(int(fields[9]) for fields in disks),
         "flushes": sum(int(fields[18]) for fields in disks),
+        "disk_busy": max(int(fields[12]) for fields in disks) / 1000,
     }
 
 
@@ -204,6 +212,7 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
     (data / "secret").touch(0o600)
     (data / "secret").write_text(schedule.secret)
     processes: list[profiles.Used] = []
+    loops: dict[str, list[profiles.Clocks]] = {}
     with ExitStack() as stack:
         stack.enter_context(patch.dict(os.environ, run.environment))
         if run.tls:
@@ -222,13 +231,14 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
             if index < len(run.faults):
                 jobs.append(apply_fault(plan, index, roots))
             jobs.append(profiles.watch(plan, roots[0], data if run.profile else None, processes))
+            jobs.append(profiles.watch_loops(plan, roots[0], loops))
 
         async def observe() -> None:
-            counters = scrapes.rise(lambda: kernel_counters(host), plan.start, plan.end)
+            seconds = scrapes.rises(lambda: kernel_counters(host), plan.start, int(plan.load.duration))
             metrics = scrapes.rise(lambda: scrapes.scrape(gateways), plan.start, plan.end)
-            counters, metrics, *_ = await asyncio.gather(counters, metrics, *jobs)
-            observed = Observed(host, run.faults, usage, counters, metrics, processes)
-            (out / f"{host}.observed").write_bytes(msgspec.msgpack.encode(observed))
+            seconds, metrics, *_ = await asyncio.gather(seconds, metrics, *jobs)
+            observed = Observed(host, run.faults, usage, metrics, processes, seconds, loops)
+            (out / f"{host}.observed").write_bytes(zstandard.compress(msgspec.msgpack.encode(observed)))
 
         with suppress(TimeoutError):
             await asyncio.wait_for(asyncio.gather(observe(), asyncio.Event().wait()), ends - time.time())
@@ -314,7 +324,7 @@ def summary(figures: dict) -> str:
 
 
 def machine_line(observed: Observed, seconds: float) -> str:
-    counters = defaultdict(float, observed.counters)
+    counters = observed.counters
     cpu = sum(value for name, value in counters.items() if name.startswith("cpu_"))
     shares = " ".join(f"{name} {counters[f'cpu_{name}'] / cpu:.0%}" for name in ("idle", "nice", "softirq", "steal"))
     cores = {name[4:]: used / seconds for name, used in observed.usage.sums.items() if name.startswith("cpu:")}
@@ -341,6 +351,10 @@ def node_lines(observed: Observed, status: dict) -> Iterator[str]:
         yield f"    {node}: {' '.join(f'{used.kind} {used.cores:.2f}' for used in own)}; {'; '.join(held)}"
 
 
+def read_observed(path: Path) -> Observed:
+    return msgspec.msgpack.decode(zstandard.decompress(path.read_bytes()), type=Observed)
+
+
 def read_status(paths: list[Path]) -> dict:
     with suppress(StopIteration, ValueError):
         return json.loads(next(path for path in paths if path.suffix == ".status").read_bytes())
@@ -353,7 +367,7 @@ def report(args: argparse.Namespace) -> None:
         runs[path.parent.name].append(path)
     for name, paths in sorted(runs.items()):
         results = [read_file(path, Result) for path in paths if path.suffix == ".result"]
-        machines = [msgspec.msgpack.decode(p.read_bytes(), type=Observed) for p in paths if p.suffix == ".observed"]
+        machines = [read_observed(p) for p in paths if p.suffix == ".observed"]
         if not results or len(results) < results[0].shards:
             print(f"{name}: NO SCORE: only {len(results)} generators finished")
             continue

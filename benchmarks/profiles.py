@@ -27,14 +27,29 @@ class Used(Struct):
     """Those of its main thread."""
     stacks: dict[str, int] = {}
     """Samples of its main thread. The innermost frame comes first."""
+    moments: list[tuple[float, int]] = []
+    """When each sample was taken, and its place in `stacks`."""
+    turns: list[tuple[float, list[tuple[int, str, float, float]]]] = []
+    waits: list[tuple[float, str, float]] = []
+    """As in `sampled/tracing.py`."""
 
     @property
     def name(self) -> str:
         return f"{self.node} {self.kind}"
 
 
+class Clocks(Struct, array_like=True):
+    """A thread's seconds so far."""
+
+    user: float
+    system: float
+    queued: float
+    """Ready to run, but without a core."""
+
+
 def environment(folder: Path) -> dict[str, str]:
-    return {"PYTHONPATH": str(Path(__file__).with_name("sampled")), "KESTREL_SAMPLES_DIR": str(folder)}
+    sampled = str(Path(__file__).with_name("sampled"))
+    return {"PYTHONPATH": sampled, "KESTREL_SAMPLES_DIR": str(folder), "KESTREL_SAMPLES_TRACED": "1"}
 
 
 def _node_of(process: psutil.Process) -> str:
@@ -71,9 +86,25 @@ async def watch_between(start: float, end: float, root: int, samples: Path | Non
         used.loop_cores = (used.loop_cores - earlier.loop_cores) / (end - start)
         if samples and process in sampled:
             with suppress(OSError, ValueError):
-                stacks = json.loads((samples / f"{process.pid}.json").read_bytes())["stacks"]
-                used.stacks = {stack: count for thread, stack, count in stacks if thread == process.pid}
+                report = json.loads((samples / f"{process.pid}.json").read_bytes())
+                used.stacks = {stack: count for thread, stack, count in report["stacks"] if thread == process.pid}
+                places = {stack: place for place, stack in enumerate(used.stacks)}
+                used.moments = [(at, places[stack]) for at, stack in report["moments"]]
+                used.turns, used.waits = report["turns"], report["waits"]
         found.append(used)
+
+
+async def watch_loops(plan: Plan, root: int, found: dict[str, list[Clocks]]) -> None:
+    """Reads each node's main thread at the start, and after each second."""
+    await sleep_until(plan.start)
+    nodes = {_node_of(process): process for process, kind in CpuMeter([root]).kinds.items() if kind == "node"}
+    for second in range(int(plan.load.duration) + 1):
+        await sleep_until(plan.start + second)
+        for name, process in nodes.items():
+            with suppress(OSError, psutil.Error):
+                main = next(each for each in process.threads() if each.id == process.pid)
+                queued_ns = int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1])
+                found.setdefault(name, []).append(Clocks(main.user_time, main.system_time, queued_ns / 1e9))
 
 
 async def _tell(processes: list[psutil.Process], *steps: int) -> None:

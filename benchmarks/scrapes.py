@@ -6,6 +6,7 @@ import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from itertools import pairwise
 
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -31,6 +32,15 @@ async def rise(read: Callable[[], Mapping[str, float]], start: float, end: float
     await sleep_until(end)
     after = await asyncio.to_thread(read)
     return {name: value - before.get(name, 0) for name, value in after.items() if value != before.get(name, 0)}
+
+
+async def rises(read: Callable[[], Mapping[str, float]], start: float, seconds: int) -> list[dict[str, float]]:
+    """In each second."""
+    readings = []
+    for second in range(seconds + 1):
+        await sleep_until(start + second)
+        readings.append(read())
+    return [{name: after[name] - before[name] for name in after} for before, after in pairwise(readings)]
 
 
 def lines(risen: Mapping[str, float], pattern: str) -> Iterator[str]:

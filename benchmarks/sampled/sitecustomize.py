@@ -16,6 +16,8 @@ from collections import Counter
 from pathlib import Path
 from types import FrameType
 
+import tracing
+
 PERIOD_NS = 4_700_000
 OTHER_THREADS_EVERY = 8
 _ENTRY_BYTES = 4
@@ -25,20 +27,24 @@ _libc, _timer = ctypes.CDLL(None), ctypes.c_void_p()
 _profile = cProfile.Profile(builtins=False, subcalls=False)
 _stacks: Counter[tuple[int, str]] = Counter()
 _turns = iter(range(2**62))
+_moments: list[tuple[float, str]] = []
+"""The main thread's samples in order of time."""
 
 
-def _note(thread: int, frame: FrameType | None) -> None:
+def _note(thread: int, frame: FrameType | None) -> str:
     own = []
     while frame:
         _, found, path = frame.f_code.co_filename.rpartition("/kestrel/")
         if found:
             own.append(f"{path} {frame.f_code.co_qualname}")
         frame = frame.f_back
-    _stacks[thread, ";".join(own)] += 1
+    _stacks[thread, stack := sys.intern(";".join(own))] += 1
+    return stack
 
 
 def _sample(_: int, frame: FrameType | None) -> None:
-    _note(os.getpid(), frame.f_back if frame and frame.f_lasti < _ENTRY_BYTES else frame)
+    stack = _note(os.getpid(), frame.f_back if frame and frame.f_lasti < _ENTRY_BYTES else frame)
+    _moments.append((time.time(), stack))
     if next(_turns) % OTHER_THREADS_EVERY == 0:
         frames = sys._current_frames()
         for thread in threading.enumerate()[1:]:
@@ -46,6 +52,8 @@ def _sample(_: int, frame: FrameType | None) -> None:
 
 
 def _begin_sampling(*_: object) -> None:
+    if os.environ.get("KESTREL_SAMPLES_TRACED"):
+        tracing.begin()
     signal.signal(signal.SIGALRM, _sample)
     signal.siginterrupt(signal.SIGALRM, False)
     _libc.timer_create(time.CLOCK_THREAD_CPUTIME_ID, None, ctypes.byref(_timer))
@@ -61,6 +69,7 @@ def _report(*_: object) -> None:
     _profile.disable()
     calls = sum(entry.callcount for entry in _profile.getstats())
     report = {"calls": calls, "stacks": [(*key, samples) for key, samples in _stacks.items()]}
+    report |= {"moments": _moments, "turns": tracing.turns, "waits": tracing.waits}
     Path(os.environ["KESTREL_SAMPLES_DIR"], f"{os.getpid()}.json").write_text(json.dumps(report))
 
 
