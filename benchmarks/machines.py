@@ -43,10 +43,10 @@ from unittest.mock import patch
 
 import msgspec
 import psutil
-import zstandard
 from msgspec import Struct
 
-from benchmarks import profiles, scrapes
+from benchmarks import profiles, scrapes, where
+from benchmarks.observed import Observed, cpu_share, read_observed
 from kestrel.bench import tls
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Load, Plan, sleep_until
@@ -75,7 +75,7 @@ class Run(Struct, forbid_unknown_fields=True):
     """Timed as by `kestrel bench --faults`. Fault i hits machine i. `cpu` and `freeze` are applied here, and the
     others are left to whoever runs the network and the disks."""
     profile: bool = False
-    """Samples the stacks of nodes and serving processes, which costs them a few percent."""
+    """Samples the stacks of nodes and serving processes and traces their turns, which costs them a few percent."""
     tls: bool = False
     partitions: int = 0
     spread: dict[str, int] = {}
@@ -105,23 +105,6 @@ class Schedule(Struct, forbid_unknown_fields=True):
 
     def gateways(self, run: Run, hosts: list[str]) -> list[str]:
         return [f"http{'s' * run.tls}://{host}:{PORT + 10 * node}" for node in range(self.nodes) for host in hosts]
-
-
-class Observed(Struct):
-    """What one machine did in the measured time."""
-
-    host: str
-    faults: tuple[str, ...]
-    usage: Measures
-    metrics: dict[str, float]
-    processes: list[profiles.Used]
-    seconds: list[dict[str, float]]
-    """The rise of the kernel's counters in each."""
-    loops: dict[str, list[profiles.Clocks]]
-
-    @property
-    def counters(self) -> defaultdict[str, float]:
-        return defaultdict(float, {name: sum(second[name] for second in self.seconds) for name in self.seconds[0]})
 
 
 @contextmanager
@@ -237,8 +220,7 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
             seconds = scrapes.rises(lambda: kernel_counters(host), plan.start, int(plan.load.duration))
             metrics = scrapes.rise(lambda: scrapes.scrape(gateways), plan.start, plan.end)
             seconds, metrics, *_ = await asyncio.gather(seconds, metrics, *jobs)
-            observed = Observed(host, run.faults, usage, metrics, processes, seconds, loops)
-            (out / f"{host}.observed").write_bytes(zstandard.compress(msgspec.msgpack.encode(observed)))
+            Observed(host, run.faults, usage, metrics, processes, seconds, loops).write(out / f"{host}.observed")
 
         with suppress(TimeoutError):
             await asyncio.wait_for(asyncio.gather(observe(), asyncio.Event().wait()), ends - time.time())
@@ -326,7 +308,7 @@ def summary(figures: dict) -> str:
 def machine_line(observed: Observed, seconds: float) -> str:
     counters = observed.counters
     cpu = sum(value for name, value in counters.items() if name.startswith("cpu_"))
-    shares = " ".join(f"{name} {counters[f'cpu_{name}'] / cpu:.0%}" for name in ("idle", "nice", "softirq", "steal"))
+    shares = " ".join(f"{name} {cpu_share(counters, name):.0%}" for name in ("idle", "nice", "softirq", "steal"))
     cores = {name[4:]: used / seconds for name, used in observed.usage.sums.items() if name.startswith("cpu:")}
     busy = (cpu - sum(counters[f"cpu_{name}"] for name in ("idle", "iowait", "steal"))) / seconds
     cores["outside Kestrel"] = busy - sum(cores.values())
@@ -349,10 +331,6 @@ def node_lines(observed: Observed, status: dict) -> Iterator[str]:
         own = (used for used in observed.processes if used.node == node and used.cores >= 0.02)
         held = (f"{state} of {','.join(logs)}" for (state, name), logs in sorted(roles.items()) if name == node)
         yield f"    {node}: {' '.join(f'{used.kind} {used.cores:.2f}' for used in own)}; {'; '.join(held)}"
-
-
-def read_observed(path: Path) -> Observed:
-    return msgspec.msgpack.decode(zstandard.decompress(path.read_bytes()), type=Observed)
 
 
 def read_status(paths: list[Path]) -> dict:
@@ -382,6 +360,9 @@ def report(args: argparse.Namespace) -> None:
             print(*(f"  {line}" for line in scrapes.lines(risen, args.metrics)), sep="\n")
         for observed in machines if args.machines else ():
             print(machine_line(observed, load.duration), *node_lines(observed, read_status(paths)), sep="\n")
+        if args.where:
+            traces = where.Traces(machines, results[0].plan.start)
+            print(*where.tables(traces), "", *where.seconds(traces, figures), sep="\n")
         if args.profile:
             chosen = [used for each in machines for used in each.processes if re.fullmatch(args.profile, used.name)]
             print(*(f"  {line}" for line in profiles.lines(chosen)), sep="\n")
@@ -406,6 +387,7 @@ def main() -> None:
     show.add_argument("--machines", action="store_true", help="add a line for each machine")
     show.add_argument("--metrics", metavar="PATTERN", help="add the nodes' metrics that match, such as wait|refus")
     show.add_argument("--profile", metavar="PATTERN", help="add the mean profile of processes such as 'k1-0 node'")
+    show.add_argument("--where", action="store_true", help="add tables of where the time went, for a profiled run")
     show.add_argument("--json", action="store_true")
     args = parser.parse_args()
     args.command(args)
