@@ -42,10 +42,10 @@ def leaders(standings):
 @pytest.mark.parametrize("seed", range(30))
 def test_stripes_get_leaders_of_their_own_on_disjoint_trios_across_zones(seed):
     rng = random.Random(seed)
-    hosts = cluster(3 * rng.randint(1, 8), rng.randint(1, 3), zones := rng.choice([1, 3]))
+    hosts = cluster(3 * rng.randint(1, 8), nodes := rng.randint(1, 3), zones := rng.choice([1, 3]))
     standings, zone_of = spread(hosts, count := rng.randint(2, min(16, len(hosts)))), {h.name: h.zone for h in hosts}
     assert len(leaders(standings)) == count and are_disjoint(standings)
-    assert len(trios(standings)) <= (count + 1) // 2
+    assert nodes == 1 or len(trios(standings)) <= (count + 1) // 2
     assert all(len({zone_of[name] for name in each.plan.nodes}) == zones for each in settle(hosts, standings))
 
 
@@ -74,7 +74,7 @@ def test_homes_keep_leaders_of_their_own_although_their_stripes_take_the_events(
     assert len(homes) == 6 and not homes & leaders(settle(hosts, standings)).keys()
 
 
-@pytest.mark.parametrize(("handicap", "stays"), [(1.25, True), (2.0, False)])
+@pytest.mark.parametrize(("handicap", "stays"), [(1.1, True), (1.3, False)])
 def test_a_busy_stripe_changes_its_leader_only_for_a_much_faster_machine(handicap, stays):
     standings = spread(hosts := cluster(12, 2), 4)
     leader = standings[-1].plan.nodes[0]
@@ -123,3 +123,24 @@ def test_retiring_stripes_are_not_moved_for_balance():
 def test_crowded_stripes_move_to_new_machines():
     standings = settle(cluster(12), spread(cluster(3), 12))
     assert len(leaders(standings)) >= 9 and max(leaders(standings).values()) <= 2
+
+
+@pytest.mark.parametrize("count", [4, 7])
+def test_each_replica_gets_a_node_of_its_own_while_there_are_enough(count):
+    standings = spread(cluster(24, 2), count, homes=(LOAD,) * 6)
+    assert max(Counter(name for each in standings for name in each.plan.nodes).values()) == 1
+
+
+def test_a_machine_that_has_just_been_slow_gets_no_new_stripe():
+    hosts = [each._replace(recent_handicap=1.4) if int(each.machine[1:]) % 4 == 0 else each for each in cluster(24, 2)]
+    assert not frozenset().union(*trios(spread(hosts, 6))) & {
+        each.machine for each in hosts if each.recent_handicap > 1
+    }
+
+
+@pytest.mark.parametrize("load", [30_000, 2 * LOAD])
+def test_a_machine_that_has_just_been_slow_keeps_its_logs_and_leads_no_more(load):
+    hosts = [each._replace(recent_handicap=1.4) if each.machine == "m1" else each for each in cluster(4)]
+    plans = Plan(0, ("m0-0", "m1-0", "m2-0")), Plan(1, ("m0-0", "m1-0", "m2-0")), Plan(2, ("m2-0", "m3-0", "m0-0"))
+    assert "m1-0" not in {each.plan.nodes[0] for each in settle(hosts, [carried_out(plan, load) for plan in plans])}
+    assert not next_plans(hosts[:3], [carried_out(Plan(0, ("m1-0", "m0-0", "m2-0")), load)])

@@ -52,3 +52,12 @@ def test_noise_in_the_measurements_moves_nothing():
     for _ in range(50):
         slower = handicaps((host.machine, round(rng.uniform(850, 1150))) for host in hosts)
         assert settle([host._replace(handicap=slower.get(host.machine, 1.0)) for host in hosts], standings)[1] == 0
+
+
+def test_the_recent_figure_shows_a_loss_within_seconds_and_forgets_it(monkeypatch):
+    monkeypatch.setattr(speed, "_time_probe", lambda: 0.0001)
+    meter, seen = Speedometer(), []
+    for lost in [0.0] * 10 + [0.5] * 6 + [0.0] * 6:
+        meter.sample(lost)
+        seen.append((meter.work_us, meter.recent_work_us))
+    assert (seen[9], seen[15], seen[-1]) == ((100, 100), (100, 200), (100, 100))

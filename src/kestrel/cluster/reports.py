@@ -1,5 +1,7 @@
 """What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
 
+from typing import Annotated
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -134,3 +136,5 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     """Its loop and its cores could take more work."""
     refused_bytes_per_s: dict[int, int] = {}
     """By log, what its gateway has just refused."""
+    recent_work_us: Annotated[int, levels.Since(7, ignorable=True)] = 0
+    """As `work_us`, with the time that it has lost in the last seconds."""

@@ -345,6 +345,7 @@ class Control:
             self._node.report(),
             cpu=self._usage.cpu,
             work_us=self._speed.work_us,
+            recent_work_us=self._speed.recent_work_us,
             memory_bytes=self._usage.memory_bytes,
             disk_free_bytes=self._usage.disk_free_bytes,
             disk_total_bytes=self._usage.disk_total_bytes,

@@ -284,15 +284,20 @@ class Coordinator:
 
     def _hosts(self, now: float) -> list[Host]:
         records = self.roster.records
-        stores = (record for record in records.values() if Role.STORE in record.member.roles)
+        stores = [record for record in records.values() if Role.STORE in record.member.roles]
         slower = speed.handicaps((record.member.machine, record.report.work_us) for record in stores)
+        lately = speed.handicaps((record.member.machine, record.report.recent_work_us) for record in stores)
         # Speed counts in proportion to traffic, so that a quiet cluster moves nothing.
         traffic = sum(self._loads.values())
         weight = traffic / (traffic + placement.IDLE_LOAD * self._view.settings.partitions)
         burdens = {self._config.name: _BURDEN_OF_A_NODE * len(records)}
         return [
-            host._replace(burden=burdens.get(host.name, 0.0), handicap=slower.get(host.machine, 1.0) ** weight)
-            if host.name in burdens or host.machine in slower
+            host._replace(
+                burden=burdens.get(host.name, 0.0),
+                handicap=slower.get(host.machine, 1.0) ** weight,
+                recent_handicap=lately.get(host.machine, 1.0) ** weight,
+            )
+            if host.name in burdens or host.machine in slower or host.machine in lately
             else host
             for host in self.roster.hosts(now)
         ]

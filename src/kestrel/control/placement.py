@@ -21,8 +21,6 @@ from kestrel.timeline.stripes import is_stripe
 
 SHARES = (1.0, 0.45, 0.45)
 """What a partition's load costs its leader, and each of its followers."""
-STRIPE_SHARES = (1.0, 0.3, 0.3)
-"""A stripe's followers count nothing."""
 FIRST_SHARES = (1.0, 0.45, 0.25)
 """For a new cluster. Its last copies weigh less, so that they even out what the second ones have left."""
 IDLE_LOAD = 5000.0
@@ -37,7 +35,7 @@ SWAP_TOLL, MOVE_TOLL = 0.5, 1.5
 A new fold keeps a node busy for ten seconds, and all the partition's steps wait for a new leader's first. Gateways
 even out smaller differences, by sending senders away."""
 MOST_SLOWDOWN = 1.15
-"""Of a busy log's new leader against its old one. A slow machine that has given up its logs looks idle."""
+"""Of a log's new leader against its old one. A slow machine that has given up its logs looks idle."""
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
 RELIEF_S = 60.0
@@ -47,8 +45,6 @@ NEW_TRIO_TOLL = 0.5
 """A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
 SECOND_LEADER_TOLL = 0.5
 """The same for a machine that leads a busy log already. Both would work at the same moments, and run steps at once."""
-SHARED_NODE = 0.65
-"""A node that leads nothing takes a further follower of a stripe until it has this share of the stripe's load."""
 _PARTITIONS_FOR_EACH_MOVE = 16
 _TAKERS_IN_ZONE = 4
 
@@ -80,6 +76,12 @@ class Host(NamedTuple):
     remote: bool = False
     """Its zone is far from the others. Requests wait for their slowest partition, so it leads only if it must."""
     free_bytes: float = math.inf
+    recent_handicap: float = 1.0
+    """Over the last seconds. That is too short to move anything away, but the machine gets no more work."""
+
+    @property
+    def worst_handicap(self) -> float:
+        return max(self.handicap, self.recent_handicap)
 
 
 class Standing(NamedTuple):
@@ -182,7 +184,7 @@ class Layout:
         return self._hosts.get(name) or Host(name, name, condition=Condition.DOWN, retired=True)
 
     def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None, events_per_s: float = 0.0) -> None:
-        self._charge(self._difference(old, new, load, group))
+        self._charge(self._difference(old, new, load))
         self._copies.subtract(self._machines(old))
         self._copies.update(self._machines(new))
         if events_per_s > IDLE_LOAD:
@@ -207,21 +209,26 @@ class Layout:
         return self._disks.cramped(events_per_s) if events_per_s > IDLE_LOAD else set()
 
     def toll(self, standing: Standing, nodes: Nodes, cramped: Container[str]) -> float:
-        """For balance, a busy log moves neither to a slower leader nor to a cramped disk."""
-        if not (toll := standing.toll(nodes)):
-            return 0.0
-        slowdown = self.host(nodes[0]).handicap / self.host(standing.plan.nodes[0]).handicap
-        added = {*self._machines(nodes)} - {*self._machines(standing.plan.nodes)}
-        return math.inf if slowdown > MOST_SLOWDOWN or any(each in cramped for each in added) else toll
+        """For balance, a log with traffic never moves to a slower leader, nor a busy one to a cramped disk."""
+        slowdown = self.host(nodes[0]).worst_handicap / self.host(standing.plan.nodes[0]).worst_handicap
+        if slowdown > MOST_SLOWDOWN and standing.load > 2 * IDLE_LOAD:
+            return math.inf
+        toll, added = standing.toll(nodes), {*self._machines(nodes)} - {*self._machines(standing.plan.nodes)}
+        return math.inf if toll and any(each in cramped for each in added) else toll
 
     def best_to_lead(self, group: int, leaders: Counter[str], load: float, cramped: Container[str]) -> str:
         """For a new stripe. `leaders` are those of the group's others."""
         trios, on_machines = self._trios[group], Counter(self._machines(tuple(self._leads.elements())))
+        least = defaultdict[str, float](lambda: math.inf)
+        for host in self._takers:
+            least[host.machine] = min(least[host.machine], self._on_node[host.name])
 
         def cost(host: Host) -> tuple[bool, int, Condition, bool, bool, float]:
-            toll = 0.0 if trios.uses(host.machine) else NEW_TRIO_TOLL * load
+            """Followers fold, and must be able to take over. So a trio whose nodes all have work costs that too."""
+            mates = trios.mates(host.machine)
+            toll = sum(least.get(mate, 0.0) for mate in mates) if mates else NEW_TRIO_TOLL * load
             toll += SECOND_LEADER_TOLL * load * on_machines[host.machine]
-            toll += 2 * (host.handicap - 1) * load  # It weighs on the node, and on its machine.
+            toll += 2 * (host.worst_handicap - 1) * load  # It weighs on the node, and on its machine.
             return (
                 host.remote,
                 leaders[host.name],
@@ -262,22 +269,11 @@ class Layout:
                 host.condition,
                 host.machine in cramped,
                 trios.misfit(machines, host.machine),
-                self._busyness(host),
+                self._busyness(host) + 2 * (host.worst_handicap - 1) * SPREAD_LOAD * (group is not None),
             ),
             default=None,
         )
         return best.name if best else None
-
-    def best_to_follow(
-        self, others: Nodes, number: int, group: int, load: float, cramped: Container[str]
-    ) -> str | None:
-        """For a new stripe. Followers share a node of the best machine, so that its other nodes stay free to lead."""
-        if (best := self.best_beside(others, number, group, cramped=cramped)) is None:
-            return None
-        like = self.host(best).machine, self.host(best).condition
-        beside = (host.name for host in self._takers if (host.machine, host.condition) == like)
-        with_room = [name for name in beside if not self._leads[name] and self._on_node[name] <= SHARED_NODE * load]
-        return max(with_room, key=self._on_node.__getitem__, default=best)
 
     def idlest(self) -> list[str]:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
@@ -285,7 +281,7 @@ class Layout:
         for host in self._takers:
             # A slower machine looks idle once it leads less, so it takes a replica only if it has none.
             is_unused = not self._copies[host.machine]
-            if host.condition == Condition.FIT and (host.handicap == 1 or is_unused):
+            if host.condition == Condition.FIT and (host.worst_handicap == 1 or is_unused):
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)
@@ -296,7 +292,7 @@ class Layout:
 
     def gain(self, old: Nodes, new: Nodes, load: float, group: int | None = None) -> float:
         """How far a move lowers the sum of squared loads of nodes and machines, beyond what makes it worthwhile."""
-        on_nodes = self._difference(old, new, load, group)
+        on_nodes = self._difference(old, new, load)
         on_machines: dict[str, float] = defaultdict(float)
         for name, change in on_nodes.items():
             on_machines[self.host(name).machine] += change
@@ -318,10 +314,10 @@ class Layout:
             self._on_node[name] += change
             self._on_machine[self.host(name).machine] += change
 
-    def _difference(self, old: Nodes, new: Nodes, load: float, group: int | None) -> dict[str, float]:
+    def _difference(self, old: Nodes, new: Nodes, load: float) -> dict[str, float]:
         changes: dict[str, float] = defaultdict(float)
         for sign, nodes in (-1, old), (1, new):
-            for name, share in zip(nodes, self._shares if group is None else STRIPE_SHARES, strict=False):
+            for name, share in zip(nodes, self._shares, strict=False):
                 changes[name] += sign * share * load * (self.host(name).handicap if name == nodes[0] else 1.0)
         return changes
 
@@ -358,7 +354,7 @@ def stripe_plans(
     for number in (number for number in stripes if number not in known):
         cramped = layout.cramped(events_per_s)
         nodes: Nodes = (layout.best_to_lead(group, leaders, load, cramped),)
-        while len(nodes) < COPIES and (follower := layout.best_to_follow(nodes, number, group, load, cramped)):
+        while len(nodes) < COPIES and (follower := layout.best_beside(nodes, number, group, cramped=cramped)):
             nodes = (*nodes, follower)
         layout.move((), nodes, load, group, events_per_s)
         leaders[nodes[0]] += 1

@@ -6,12 +6,13 @@ A node's own load is left out. Otherwise a hot partition would mark each of its 
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
-from itertools import repeat
-from statistics import median, median_low
+from itertools import islice, repeat
+from statistics import fmean, median, median_low
 
 FIRST_SAMPLES, SAMPLES = 9, 15
 LOSSES = 61
 """Samples. Time must be lost in most of them, so a fault of seconds moves no replica."""
+RECENT_LOSSES = 6
 TOLERATED = 1.2
 """Like machines measure this far apart."""
 MOST_HANDICAP = 3.0
@@ -29,9 +30,16 @@ class Speedometer:
     @property
     def work_us(self) -> int:
         """The time that a fixed piece of work takes here, with what the loop usually loses. 0 until that is known."""
-        is_known = len(self._samples) >= FIRST_SAMPLES
-        given = max(1 - median(self._losses), 1 / MOST_HANDICAP / TOLERATED)
-        return round(1e6 * median(self._samples) / given) if is_known else 0
+        return self._work_us(median(self._losses))
+
+    @property
+    def recent_work_us(self) -> int:
+        """The same with what it has just lost."""
+        return self._work_us(fmean(islice(reversed(self._losses), RECENT_LOSSES)))
+
+    def _work_us(self, lost: float) -> int:
+        given = max(1 - lost, 1 / MOST_HANDICAP / TOLERATED)
+        return round(1e6 * median(self._samples) / given) if len(self._samples) >= FIRST_SAMPLES else 0
 
     def sample(self, lost: float) -> None:
         """Call it every two seconds or so, with the loop's `Pace.lost`."""

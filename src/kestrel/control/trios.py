@@ -24,14 +24,15 @@ class Trios:
         self._pairs.subtract(_pairs(old))
         self._pairs.update(_pairs(new))
 
-    def uses(self, machine: str) -> bool:
-        return self._machines[machine] > 0
+    def mates(self, machine: str) -> set[str]:
+        """The machines that share a stripe with it."""
+        return {other for pair, count in self._pairs.items() if count and machine in pair for other in pair} - {machine}
 
     def misfit(self, others: Machines, machine: str) -> int:
         """0 if the machine already shares stripes with all the others, 1 if it is in no trio yet, and otherwise 2."""
         if all(self._pairs[min(other, machine), max(other, machine)] for other in others):
             return 0
-        return 2 if self.uses(machine) else 1
+        return 2 if self._machines[machine] else 1
 
     def pairs_added(self, old: Machines, new: Machines) -> int:
         """How many more pairs would share a stripe after this move."""
