@@ -7,3 +7,72 @@ No run of 0.7.0 has had more than 32 cores and one disk, where a request waits f
 1. At 4 and 6 million events/s on 24 machines, how long do half, nine tenths and all of a request's logs take, and why is the last one last?
 2. Do handovers for lost time and spreading by load, which were built on one machine, help where hosts really withhold time?
 3. Is a closing still felt when each machine has a disk of its own?
+
+## Method
+
+`python -m benchmarks.machines`, with `profile = true` and `report --where`: 24 machines of four virtual cores and two nodes each, TLS, a replay, 2,000 streams, and 0.6.0's generator on 12 more machines.
+The whole load meets a cold cluster, and 60 s are measured from 60 s later. They hold the closing of a full minute. Half of the events are one advertiser's.
+
+The machines were taken as they came: EPYC family 25, on hosts that withheld up to 52% of a machine's time. An idle round trip took 1 to 4 ms, and a sync of 512 KiB 0.4 to 1.0 ms. A fixed loop took 0.24 to 0.62 s, by machine.
+Their traffic passes tunnels, which take about 0.6 of each machine's cores. Most earlier runs on 24 machines had family 26, so don't compare with those.
+
+Each gateway times every log's answer in one turn of four. Each node times a sample of its batches, and samples its stack. The kernel's clocks are read each second. That costs the nodes a few percent.
+
+The job never ends, so its unit is a *turn*: the requests that a gateway sends on together. A turn's parts go to all logs at once, and a request is answered when its last log is.
+A sender has one request in flight and four due each second. **So the load is carried only while the last log's mean stays under about 190 ms.** Beyond that, a queue grows in the senders, and freshness is that queue.
+
+## The first table
+
+The code is `d1aea9c2`. The runs with 16 partitions had the default for 48 nodes by mistake. The target's cluster was created for the brief's load, and has six.
+
+| | The limit | 4 million, 16 partitions | 2 million, 16 partitions | 2 million, 6 partitions |
+|---|---|---|---|---|
+| Saved, million/s | 9 to 10 | **1.83** | 1.98 | 2.00 |
+| Freshness, typical; slowest 1% | 7 ms | No score | 5.2; 12.6 s | No score; about 15 s |
+| Acknowledgement, typical; slowest 1% | 7 ms | 20; 22 s | 5.2; 12.6 s | 11.7; 15.2 s |
+| Kestrel's CPU, µs an event | 1.6 | 22.6 | 19.8 | 16.3 |
+| **A turn's logs had answered,** mean; slowest 1%, in ms | | | | |
+| Half | 5 | 79; 189 | 57; 127 | 66; 130 |
+| 90% | 5 | 164; 318 | 103; 192 | 110; 192 |
+| The last | 5 | **452;** 1,495 | **187;** 392 | **194;** 402 |
+| **Each phase's mean** on half of the machines; on 90%; on the last, in ms | | | | |
+| In the gateway's sockets, beyond the turn's 50 ms | 0 | 17; 56; 110 | 5; 11; 12 | 5; 10; 12 |
+| To the leader and back | 2 | 33; 54; 67 | 19; 35; 37 | 22; 32; 38 |
+| In the leader, for the other gateways | 0 | 22; 29; 43 | 17; 22; 23 | 17; 26; 31 |
+| Commit | 2.6 | 34; 55; 210 | 23; 47; 80 | 36; 74; 105 |
+| Fold | | 1; 2; 5 | 1; 2; 4 | 2; 3; 3 |
+| A stream's fetch | 2 | 34; 47; 59 | 23; 32; 40 | 49; 56; 61 |
+| Closed to exact, typical; slowest 1%, in s | | 1.3; 40 | 1.2; 5.1 | 2.3; 4.2 |
+| Replayed, million/s | | 1.1 | 7.4 | 1.9 |
+| **The machines' cores,** % in the mean; on 90% of them | | | | |
+| Computing | | 35; 42 | 33; 43 | 27; 36 |
+| In the kernel, mostly sending | | 24; 27 | 25; 28 | 21; 24 |
+| Waiting for the disk | | 1; 1 | 1; 2 | 1; 1 |
+| Withheld by the host | | 13; 35 | 11; 22 | 15; 28 |
+| Idle, waiting for the last log | | 26; 37 | 31; 45 | 36; 51 |
+| **Loops ran; waited for a core,** mean % | | | | |
+| Leaders of partitions | | 56; 14 | 53; 12 | 62; 11 |
+| Leaders of stripes | | 61; 17 | 62; 15 | 52; 11 |
+| The others | | 55; 14 | 46; 12 | 34; 8 |
+| **Why the last log was last,** % of the long tail | | | | |
+| A slower machine: its host withheld over 20% in that second | | **82** | 30 | 40 |
+| No free core: its loop waited over 20% | | 16 | 25 | 5 |
+| More work: its loop ran over 70% | | 2 | 36 | **50** |
+| Waiting for followers, or in a leader that had room | | 0 | 9 | 3 |
+| A fault | | 0 | 0 | 0 |
+
+**The limits.** An event needs three round trips and a sync until it is acknowledged, and as much until a reader has it. The floor of 1.6 µs is that of [the ledger](ledger.md), on the same family of processor.
+The hosts leave 83 cores, and the tunnels took 6.5 to 8 µs an event. So these machines could carry 9 to 10 million events/s, and about 50 million on a real network. Each machine's part of a replay was not timed.
+
+**Release 0.6.0,** with spreading by load switched on and no profiler, did better at 2 million and six partitions: 1.96 million saved, freshness 2.3 and 4.5 s, and 14.7 µs an event.
+
+### What it says
+
+**It is the tail.** Half of the logs answer in a third of the time that the last takes, and a third of the cores idle meanwhile. The disks don't matter here, and a closing hardly shows.
+
+1. **Slow leaders stayed.** One stripe's leader lost 40 to 50% to its host for the whole minute, and set everybody's pace. On one machine a sound loop loses 0 to 6%, so an heir had to lose three times less. Here every loop waits 10 to 20% for a core.
+2. **The coordinator sent leaders back to slow machines.** It adopts a stand-in after a minute, and then evens out the load. Its own measure of speed needs a minute of losses, so the emptied machine looked fit.
+3. **Heirs were the busiest nodes.** Followers shared one node of a machine, from the time when they did not fold. Such nodes ran 75 to 82%, while 20 nodes held nothing.
+4. **A partition's leader pays for every gateway.** With 200,000 events/s its loop ran 70 to 88%. Answering 48 serving processes took 17 of those points, and serving copies of files about 5.
+5. **New stripes took 12 s to open,** against 5 s in 0.6.0. The senders' queue from those seconds never drained.
+6. **The cost follows peers, and not events.** Sixteen partitions took a fifth more CPU than six, and 45,000 messages a second.
