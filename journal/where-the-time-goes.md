@@ -61,7 +61,7 @@ The code is `d1aea9c2`. The runs with 16 partitions had the default for 48 nodes
 | Waiting for followers, or in a leader that had room | | 0 | 9 | 3 |
 | A fault | | 0 | 0 | 0 |
 
-**The limits.** An event needs three round trips and a sync until it is acknowledged, and as much until a reader has it. The floor of 1.6 µs is that of [the ledger](ledger.md), on the same family of processor.
+**The limits.** An event needs three round trips and a sync until it is acknowledged, and as much until a reader has it. The floor of 1.6 µs is that of [the ledger](capacity-of-0.7.0.md#ledger), an estimate for the same family of processor.
 The hosts leave 83 cores, and the tunnels took 6.5 to 8 µs an event. So these machines could carry 9 to 10 million events/s, and about 50 million on a real network. Each machine's part of a replay was not timed.
 
 **Release 0.6.0,** with spreading by load switched on and no profiler, did better at 2 million and six partitions: 1.96 million saved, freshness 2.3 and 4.5 s, and 14.7 µs an event.
