@@ -265,7 +265,8 @@ class Series:
 
     def events(self) -> int:
         """How many events these counts hold."""
-        return sum(int(rows.values[: space.event_measures].sum()) for space, rows in self.by_space() if not space.view)
+        spaces = (space for space in self.spaces() if not space.view)
+        return sum(int(self.within(in_space(space)).values[: space.event_measures].sum()) for space in spaces)
 
     def cut(self, low: int, high: int) -> "Series":
         """The rows of `keys[low:high]`."""
