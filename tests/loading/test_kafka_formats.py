@@ -259,3 +259,29 @@ async def test_without_a_schema_it_stops_and_commits_nothing(brokers, tmp_path, 
 def test_a_wrong_name_of_a_message_is_refused(proto):
     with pytest.raises(Invalid, match="has no message Evnt; it has Event, Outer"):
         Formats(proto=(proto.path, "Evnt"))
+
+
+async def test_a_message_is_read_alike_alone_and_among_damaged_neighbours(registry):
+    rng, formats = random.Random(2), Formats(Registry(registry.url))
+    sound = [as_avro(sample(f"e{number}", price=rng.choice([None, 0.5]))) for number in range(5)]
+    joined = sound[1] + sound[2]
+    pairs = [(joined[:cut], joined[cut:]) for cut in range(len(joined) + 1)]
+    pairs += [(sound[1] + bytes([extra]), sound[2]) for extra in range(256)]
+    pairs += [(sound[1], sound[2] + bytes([extra])) for extra in range(256)]
+    flaws = 0
+    for pair in pairs:
+        values = [framed(1, each) for each in (sound[0], *pair)]
+        together, alone = await decoded(formats, *values), [await decoded(formats, each) for each in values]
+        assert together.values == [each.values[0] for each in alone]
+        assert together.flaws == {at: each.flaws[0] for at, each in enumerate(alone) if each.flaws}
+        flaws += bool(together.flaws)
+    assert flaws == len(pairs) - 1
+
+
+async def test_sound_avro_messages_are_read_many_at_a_time(registry, monkeypatch):
+    calls, read = [], fastavro.schemaless_reader
+    monkeypatch.setattr(fastavro, "schemaless_reader", lambda *given: calls.append(given) or read(*given))
+    values = [framed(1, as_avro(sample(str(number)))) if number % 7 else b'{"id":0}' for number in range(400)]
+    stretch = await decoded(Formats(Registry(registry.url)), *values)
+    assert [json.loads(each)["id"] for each in stretch.values] == [str(n) if n % 7 else 0 for n in range(400)]
+    assert len(calls) == 2

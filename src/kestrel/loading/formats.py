@@ -3,7 +3,10 @@
 import asyncio
 import importlib.util
 from base64 import b64encode
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -13,10 +16,12 @@ from kestrel.loading.kafka import Partition, Stretch
 from kestrel.loading.messages import FRAME_BYTES, is_binary
 from kestrel.loading.registry import Registry, Schema
 
-Reader = Callable[[bytes], object]
-"""It raises for a damaged message."""
+Reader = Callable[[Sequence[bytes]], Sequence[object]]
+"""Of several messages. It raises if any is damaged."""
+READ_TOGETHER = 200
 
-_encode = msgspec.json.Encoder(decimal_format="number").encode
+_encode_lines = msgspec.json.Encoder(decimal_format="number").encode_lines
+_frame_of, _body_of = itemgetter(slice(FRAME_BYTES)), itemgetter(slice(FRAME_BYTES, None))
 
 
 class Formats:
@@ -30,7 +35,7 @@ class Formats:
             _require("protobuf", "grpc_tools")
             from kestrel.loading.protobuf import plain_reader
 
-            self._unframed = plain_reader(*proto)
+            self._unframed = _each(plain_reader(*proto))
 
     async def decode(self, stretches: dict[Partition, Stretch]) -> Invalid | None:
         """Ends each stretch before a message whose schema can't be had, so that it stays uncommitted, and says why."""
@@ -52,7 +57,7 @@ class Formats:
     def content(self, value: bytes) -> str:
         """A message, for the file of rejects."""
         try:
-            return self._as_json(value).decode(errors="backslashreplace")
+            return self._as_json([value])[0].decode(errors="backslashreplace")
         except Exception:
             return b64encode(value).decode()
 
@@ -71,21 +76,36 @@ class Formats:
                 raise Invalid(f"its schema, number {number}, can't be read: {error}") from error
 
     def _decode(self, stretch: Stretch) -> None:
-        stretch.decoded = []
-        for index, message in enumerate(stretch.messages):
-            try:
-                stretch.decoded.append(self._as_json(message.value() or b""))
-            except Exception as error:  # The libraries raise whatever damaged bytes lead to.
-                stretch.decoded.append(b"")
-                cause = f"{type(error).__name__}: {error}"[:200]
-                stretch.flaws[index] = f"the message does not fit its schema ({cause}); its content is in Base64"
+        stretch.decoded = values = stretch.values
+        for at in range(0, len(values), READ_TOGETHER):
+            with suppress(Exception):  # The libraries raise whatever damaged bytes lead to.
+                values[at : at + READ_TOGETHER] = self._as_json(values[at : at + READ_TOGETHER])
+                continue
+            for index in range(at, min(at + READ_TOGETHER, len(values))):
+                try:
+                    [values[index]] = self._as_json([values[index]])
+                except Exception as error:
+                    values[index], cause = b"", f"{type(error).__name__}: {error}"[:200]
+                    stretch.flaws[index] = f"the message does not fit its schema ({cause}); its content is in Base64"
 
-    def _as_json(self, value: bytes) -> bytes:
-        if read := self._framed.get(value[:FRAME_BYTES]):
-            return _encode(read(value[FRAME_BYTES:]))
-        if self._unframed and value and value[0]:  # Protobuf has no field 0.
-            return _encode(self._unframed(value))
-        return value
+    def _as_json(self, values: list[bytes]) -> list[bytes]:
+        if len(frames := {*map(_frame_of, values)}) == 1 and (read := self._framed.get(frames.pop())):
+            return _lines(read([*map(_body_of, values)]))
+        texts, places = [*values], defaultdict[bytes, list[int]](list)
+        for index, value in enumerate(values):
+            if value and value[0]:  # Protobuf has no field 0.
+                places[b""].append(index)
+            elif len(value) >= FRAME_BYTES:
+                places[_frame_of(value)].append(index)
+        for frame, own in places.items():
+            if read := self._framed.get(frame) if frame else self._unframed:
+                for index, text in zip(own, _lines(read([values[at][len(frame) :] for at in own])), strict=True):
+                    texts[index] = text
+        return texts
+
+
+def _lines(values: Sequence[object]) -> list[bytes]:
+    return _encode_lines(values).split(b"\n")[:-1]
 
 
 def _reader(schema: Schema) -> Reader | None:
@@ -98,10 +118,14 @@ def _reader(schema: Schema) -> Reader | None:
         _require("protobuf", "grpc_tools")
         from kestrel.loading.protobuf import framed_reader
 
-        return framed_reader(schema)
+        return _each(framed_reader(schema))
     if schema.kind != "JSON":
         raise Invalid(f"it is of the type {schema.kind!r}, and only Avro, Protobuf and JSON are known")
     return None
+
+
+def _each(read: Callable[[bytes], object]) -> Reader:
+    return lambda messages: [*map(read, messages)]
 
 
 def _require(extra: str, module: str) -> None:
