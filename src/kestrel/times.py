@@ -120,6 +120,7 @@ def format_time(milliseconds: int) -> str:
 
 
 @lru_cache(maxsize=16_384)
+@lru_cache(4096)
 def format_minute(minute: int) -> str:
     """`2027-01-04T12:00:00Z`"""
     return time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime(minute * 60))

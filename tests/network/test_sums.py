@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive import block
@@ -28,6 +29,7 @@ from kestrel.counting.figures import Tally
 from kestrel.errors import Invalid
 from kestrel.serving.overall import replica, sums
 from kestrel.serving.overall.messages import FollowTotals, Share
+from kestrel.serving.runs import shared_labels
 from kestrel.serving.windows import amended, labels_of, outline, visible_blocks
 from kestrel.slowpath import compaction
 from tests.slowpath.conftest import quick_disk, tiny_sizes, world  # noqa: F401
@@ -79,6 +81,20 @@ def test_a_random_history_adds_up_to_its_advertisers_own_answers(
             assert share.version >= versions[share.start]
             versions[share.start] = share.version
     assert versions
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_shared_labels_differ_from_each_windows_own_only_in_their_times(tmp_path: Path, seed: int) -> None:
+    story = Story(tmp_path, seed)
+    rng, timeline = story.random, story.world.timeline
+    for _ in range(60):
+        rng.choice([story.send, story.wait] * 3 + [story.step, story.settle, story.replay])()
+        minutes = range(max(timeline.floor, timeline.exact_until - 200), timeline.closed_until + 9)
+        lost = replace(timeline, incomplete=[tuple(sorted(rng.sample(minutes, 2)))])
+        for edges, rollup in (minutes, False), (minutes[::3], True), (sorted(rng.sample(minutes, 6)), True):
+            shared, own = shared_labels(lost, edges, rollup), labels_of(lost, edges, rollup)
+            assert [replace(a, start=b.start, end=b.end) for a, b in zip(shared, own, strict=True)] == own
+            assert len({*shared}) < 40
 
 
 def test_the_previous_release_reads_a_block_that_has_overall_totals(

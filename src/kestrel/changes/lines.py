@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import chain, groupby, repeat
+from itertools import groupby, repeat
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -21,6 +21,7 @@ from kestrel.changes.cursor import Slice
 from kestrel.counting.figures import tallies_of
 from kestrel.counting.schedule import partly_summed
 from kestrel.counting.spaces import CAMPAIGNS, Space
+from kestrel.serving.runs import label_cuts
 from kestrel.serving.windows import label_minute, label_rollup
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, inside
@@ -280,12 +281,10 @@ def _campaigns(reading: Reading, cells: _Cells) -> tuple[Integers, Texts, Texts]
 
 
 def _labels(reading: Reading, cells: _Cells, sent: Integers, starts: Integers) -> Texts:
-    """Each cell's JSON from `kind` up to its first campaign. A quiet slice has more windows than a page has rows, but
-    their labels differ only where a span, an epoch or a loss begins or ends, and by their marks."""
+    """Each cell's JSON from `kind` up to its first campaign. Those of one mark, between two cuts, share it."""
     timeline, step, keys = reading.timeline, reading.step, np.zeros((3, len(sent)), np.int64)
-    cuts = [span.start for span in timeline.spans] + [first for first, _ in timeline.schedule]
-    ordered = np.sort([*cuts, *chain.from_iterable(timeline.incomplete)])
-    keys[0] = ordered.searchsorted(starts, "right") + ordered.searchsorted(starts + step)
+    cuts = np.array(label_cuts(timeline))
+    keys[0] = cuts.searchsorted(starts, "right") + cuts.searchsorted(starts + step)
     if "marks" in cells.kinds and len(sent):
         rows, marked = cells.kinds["marks"]
         at = sent.searchsorted(marked).clip(max=len(sent) - 1)

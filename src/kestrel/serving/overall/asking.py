@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import heapq
+from bisect import bisect_right
 from collections import deque
 from collections.abc import AsyncIterator, Coroutine, Iterable
-from itertools import pairwise
+from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
@@ -20,8 +21,8 @@ from kestrel.http.tokens import Kind
 from kestrel.serving import calendar, render, source
 from kestrel.serving.counts import Answer, Counts, top_of
 from kestrel.serving.host import Asker
-from kestrel.serving.overall.joining import MEMBER, OPENING, as_json, check_size, join_marks, join_window
-from kestrel.serving.overall.messages import Names, RankAdvertisers, Ranked, ReadTotals, Totals
+from kestrel.serving.overall.joining import MEMBER, OPENING, as_json, check_size, join_marks, join_windows
+from kestrel.serving.overall.messages import Names, RankAdvertisers, Ranked, ReadTotals, Share, Totals
 from kestrel.serving.table import Table, types_in
 from kestrel.times import uptime
 from kestrel.workers.fair import Haste
@@ -31,7 +32,7 @@ T = TypeVar("T")
 DEFAULT_TOP = 100
 SLICE_BYTES = 128 * limits.KIB
 """The loop turns after it has written about this much of an answer."""
-_PART_BYTES = 100
+_PART_BYTES = 40
 """Joining one partition's part takes about as long as writing so much."""
 _ONLY_FOR_ONE = "advertiser", "campaign", "view", "where", "offset", "search"
 _unread: WeakValueDictionary[int, deque[bytes]] = WeakValueDictionary()
@@ -151,22 +152,25 @@ def _check_room() -> None:
 
 async def _write(replies: list[Totals], question: Question) -> list[bytes]:
     """The windows' text, in pieces."""
-    slices: list[list[tuple[render.Label, bytes]]] = [[]]
-    size = 0
-    for (_, end), *parts in zip(pairwise(question.edges), *(totals.windows for totals in replies), strict=True):
-        if size > SLICE_BYTES:
-            slices.append([])
-            size = 0
+    parts, slices = list[list[Share]](), list[list[tuple[render.Label, bytes]]]()
+    for totals in replies:
+        parts.append(totals.windows())
+        if len(totals.packed) > SLICE_BYTES:
             await asyncio.sleep(0)
-        slices[-1].append(window := join_window(parts, end))
-        size += len(window[1]) + _PART_BYTES * len(parts)
+    sizes = map(sum, zip(*([_PART_BYTES + len(each.advertisers) for each in part] for part in parts), strict=True))
+    ends, first = [0, *accumulate(sizes)], 0
+    while first < len(parts[0]):
+        end = min(bisect_right(ends, ends[first] + SLICE_BYTES), len(parts[0]))
+        slices.append(join_windows([part[first:end] for part in parts], question.edges[first + 1 : end + 1]))
+        first = end
+        await asyncio.sleep(0)
     table, is_marked = Table(is_network=True), any(label.incomplete for some in slices for label, _ in some)
     for some in slices if question.is_csv else ():
         typed = (b'{"%b":%b}' % (MEMBER.encode(), text) for _, text in some if render.TYPES in text)
         table = table.with_types(found for text in typed for found in types_in(msgspec.json.decode(text)))
         await asyncio.sleep(0)
     pieces = []
-    for at, some in enumerate(slices):
+    for at, some in enumerate(slices or [[]]):
         if question.is_csv:
             pieces.append((b"" if at else render.csv_opening(table)) + render.csv_rows("", some, is_marked, table))
         else:

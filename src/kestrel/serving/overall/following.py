@@ -23,9 +23,9 @@ from kestrel.serving import source
 from kestrel.serving.cache import present_end
 from kestrel.serving.host import Asker
 from kestrel.serving.overall.asking import SLICE_BYTES, Cursor, rank
-from kestrel.serving.overall.joining import OPENING, as_json, check_size, join_marks, join_window, most_windows
+from kestrel.serving.overall.joining import OPENING, as_json, check_size, join_marks, join_windows, most_windows
 from kestrel.serving.overall.messages import FollowTotals, Names, Share, Totals
-from kestrel.serving.render import MESSAGE_END, Moment, Tally
+from kestrel.serving.render import MESSAGE_END, SHORTEST_ROW_BYTES, Moment, Tally
 from kestrel.serving.rounds import UPDATE_S, until_update
 from kestrel.serving.stream import HEARTBEAT_S, LAST_HOUR, first_minute
 from kestrel.serving.tops import FULL_TOP_S, REVIEW_S
@@ -212,7 +212,7 @@ class _Group:
         if follow.whole:
             part.windows = {}
             self._note_all()
-        for share in totals.windows:
+        for share in totals.windows():
             old = part.windows.get(share.start) or Share(share.start, False, False, 0, share.epochs)
             part.windows[share.start] = share
             if share != old and (share.closed or replace(old, version=share.version) != share):
@@ -220,7 +220,7 @@ class _Group:
             self._has_others |= share.other != _NO_EVENTS
         if part.last and part.last.epoch != totals.epoch:
             self._note_all()
-        part.names, part.last, part.taken = follow.names, replace(totals, windows=[]), began + totals.waited_s
+        part.names, part.last, part.taken = follow.names, replace(totals, packed=b""), began + totals.waited_s
 
     def _confirm(self, partition: int, joining: list[NetworkStream], totals: Totals) -> None:
         for stream in joining:
@@ -264,20 +264,24 @@ class _Group:
 
     async def _join_closed(self) -> None:
         """Ahead of their message, and with breaks. A week of windows would else hold up the process's other streams."""
-        size, parts = 0, self._parts
+        parts = self._parts
         minutes = range(max(part.totals.start for part in parts), min(part.totals.closed_until for part in parts))
-        for minute in sorted(set(minutes) - self._texts.keys()) if len(self._texts) < len(minutes) else ():
-            if (size := size + len(self._text(minute))) > SLICE_BYTES // 4:
-                size = 0
+        missing = sorted(set(minutes) - self._texts.keys()) if len(self._texts) < len(minutes) else []
+        together = max(1, SLICE_BYTES // 4 // (SHORTEST_ROW_BYTES * (3 + sum(len(part.names) for part in parts))))
+        for at in range(0, len(missing), together):
+            if at:
                 await asyncio.sleep(0)
+            self._join(missing[at : at + together])
 
-    def _text(self, minute: int) -> bytes:
-        if (text := self._texts.get(minute)) is None:
-            label, counts = join_window([part.share(minute) for part in self._parts], minute + 1)
-            text = as_json(label, counts)
-            if label.closed:
-                self._texts[minute] = text
-        return text
+    def _join(self, minutes: list[int]) -> dict[int, bytes]:
+        texts = {minute: self._texts[minute] for minute in minutes if minute in self._texts}
+        if missing := [minute for minute in minutes if minute not in texts]:
+            shares = [[*map(part.share, missing)] for part in self._parts]
+            for label, counts in join_windows(shares, [minute + 1 for minute in missing]):
+                texts[label.start] = as_json(label, counts)
+                if label.closed:
+                    self._texts[label.start] = texts[label.start]
+        return texts
 
     def _send_changes(self) -> None:
         now, parts = uptime(), self._parts
@@ -295,7 +299,7 @@ class _Group:
         for stream in self._streams:
             if stream.attached and not stream.congested:
                 minutes = sorted(self._changed_for(stream))
-                texts |= {minute: self._text(minute) for minute in minutes if minute not in texts}
+                texts |= self._join([minute for minute in minutes if minute not in texts])
                 if minutes or not stream.moment:
                     stream.write(moment, [texts[minute] for minute in minutes])
                 stream.seen, stream.moment = self._changes, moment

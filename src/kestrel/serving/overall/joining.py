@@ -1,7 +1,12 @@
 """Joins the partitions' parts into windows of the whole network. Pure."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from itertools import repeat
+from operator import itemgetter
+from typing import Any, TypeVar
 
+from msgspec import Struct
 from msgspec.structs import astuple
 
 from kestrel import limits
@@ -10,8 +15,11 @@ from kestrel.errors import Invalid
 from kestrel.serving.overall.messages import Share
 from kestrel.serving.render import Label, Tally, Watermark, with_other
 
+T = TypeVar("T")
+
 OPENING = b'{"all":true'
 MEMBER = "advertisers"
+_KINDS = "provisional", "exact"
 
 
 class Joined(Watermark, frozen=True):
@@ -42,16 +50,42 @@ def join_marks(marks: Sequence[Watermark], waited_s: Sequence[float]) -> Joined:
     )
 
 
-def join_window(parts: Sequence[Share], end: int) -> tuple[Label, bytes]:
-    """Its label, and its JSON from the value of `advertisers` up to its last brace."""
-    starts, exact, closed, versions, own_epochs, incomplete, texts, others = zip(*map(astuple, parts), strict=True)
-    epochs, kind = tuple(sorted(set().union(*own_epochs))), "exact" if all(exact) else "provisional"
-    label = Label(
-        starts[0], end, kind, all(closed), sum(versions), epochs[-1], None, None, epochs, any(incomplete), True
+def join_windows(parts: Sequence[Sequence[Share]], ends: Sequence[int]) -> list[tuple[Label, bytes]]:
+    """Each partition's shares of the same windows, column by column.
+
+    It gives each window's label, and its JSON from the value of `advertisers` up to its last brace.
+    """
+    starts, exact, closed, versions, own_epochs, incomplete, texts, others = _columns(parts)
+    epochs, kinds = [*map(_all_epochs, _by_window(own_epochs))], map(_KINDS.__getitem__, map(all, _by_window(exact)))
+    about = (
+        map(all, _by_window(closed)),
+        map(sum, _by_window(versions)),
+        map(itemgetter(-1), epochs),
+        repeat(None),
+        repeat(None),
     )
-    *counts, types = zip(*map(astuple, others), strict=True)
-    other = sum(others, Tally()) if any(types) else Tally(*map(sum, counts))  # type: ignore[arg-type]
-    return label, with_other(b"{%b}" % b",".join(filter(None, texts)), other)
+    labels = map(Label, starts[0], ends, kinds, *about, epochs, map(any, _by_window(incomplete)), repeat(True))
+    *counts, types = _columns(others)
+    if any(map(any, types)):
+        totals = [sum(each, Tally()) for each in _by_window(others)]
+    else:
+        totals = [*map(Tally, *(map(sum, _by_window(each)) for each in counts))]
+    listed = (b"{%b}" % b",".join(filter(None, each)) for each in _by_window(texts))
+    return [*zip(labels, map(with_other, listed, totals), strict=True)]
+
+
+def _columns(parts: Sequence[Sequence[Struct]]) -> Iterator[tuple[tuple[Any, ...], ...]]:
+    """For each field, each partition's values."""
+    return zip(*(zip(*map(astuple, part), strict=True) for part in parts), strict=True)
+
+
+def _by_window(column: Sequence[Sequence[T]]) -> Iterator[tuple[T, ...]]:
+    return zip(*column, strict=True)
+
+
+@lru_cache(256)
+def _all_epochs(own: tuple[tuple[int, ...], ...]) -> tuple[int, ...]:
+    return tuple(sorted(set().union(*own)))
 
 
 def as_json(label: Label, counts: bytes) -> bytes:

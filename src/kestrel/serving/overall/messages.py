@@ -1,6 +1,6 @@
 """What a gateway asks each partition for the counts of the whole network."""
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from kestrel import levels
@@ -70,9 +70,13 @@ class Share(Struct, frozen=True, array_like=True, gc=False):
     other: Tally = Tally()
 
 
+_decode_shares = msgpack.Decoder(list[Share]).decode
+
+
 class Totals(Struct, frozen=True):
     watermark: Watermark
-    windows: list[Share]
+    packed: bytes
+    """A list of `Share`, as MessagePack. So a worker's result passes the replica's loop undecoded."""
     start: int
     closed_until: int
     epoch: int
@@ -83,6 +87,9 @@ class Totals(Struct, frozen=True):
     """Before the snapshot was taken."""
     loop_s: float
     """What it cost the replica's loop, in CPU time. A pause of the machine must not make the stream rest."""
+
+    def windows(self) -> list[Share]:
+        return _decode_shares(self.packed)
 
     def dated_by(self, leaders: Watermark) -> "Totals":
         """As `Counts.dated_by`."""

@@ -21,8 +21,8 @@ from kestrel.serving.direct import EXPORTS, SERIES_WINDOWS
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.overall.joining import most_windows
-from kestrel.serving.overall.messages import FollowTotals, Names, ReadTotals, Share, Totals
-from kestrel.serving.overall.sums import Capture, add_up, shares
+from kestrel.serving.overall.messages import FollowTotals, Names, ReadTotals, Totals
+from kestrel.serving.overall.sums import Capture, add_up, packed_shares
 from kestrel.serving.stream import first_minute
 from kestrel.serving.windows import check_readable, label_minute, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
@@ -35,8 +35,6 @@ if TYPE_CHECKING:
 ROWS_ON_LOOP = 2000
 """A stream's update with more is put together by a worker."""
 FEW_ROWS = 20_000
-
-_decode_shares = msgspec.msgpack.Decoder(list[Share]).decode
 
 
 def install(node: Host) -> None:
@@ -104,7 +102,7 @@ def _provisional_changes(partition: Home, follow: FollowTotals, is_current: bool
             sums[space][at] = rows
     labels = [label_minute(timeline, minute) for minute in minutes]
     versions = [label.version for label in labels]
-    windows = shares(labels, versions, sums, follow.names, [None] * len(labels)) if labels else []
+    windows = packed_shares(minutes, labels, versions, sums, follow.names, [None] * len(labels))
     state = start, timeline.closed_until, timeline.in_force.number, is_current
     return Totals(source.watermark(partition, follow), windows, *state, taken - began, time.thread_time() - cpu_s)
 
@@ -142,7 +140,7 @@ async def _by_worker(
         mark, loop_s = source.watermark(partition, read), time.thread_time() - cpu_s
         state = captured.edges[0], timeline.closed_until, timeline.in_force.number, read.at_least is None
         windows = await read_files(node, partition, lane, captured.blocks, add_up, captured)
-        return Totals(mark, _decode_shares(windows), *state, taken - began, loop_s)
+        return Totals(mark, windows, *state, taken - began, loop_s)
 
     workers, client = node.workers, f"\0{read.partition}"  # It takes turns with advertisers, as one of them.
     turn = workers.turn_in_group(lane, EXPORTS, client, haste) if lane == "scan" else workers.turn(lane, client, haste)

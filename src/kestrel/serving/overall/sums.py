@@ -1,6 +1,8 @@
 """Adds up one partition's windows, from blocks and provisional counts. A block never changes, so its sums are kept."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -18,7 +20,7 @@ from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, Space
 from kestrel.errors import Invalid
 from kestrel.serving.overall.messages import Names, Share
 from kestrel.serving.render import Label
-from kestrel.serving.windows import labels_of
+from kestrel.serving.runs import shared_labels
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
@@ -51,7 +53,7 @@ class Capture(Struct, frozen=True):
 
 
 def add_up(store: FileStore, captured: Capture) -> bytes:
-    """A list of `Share`, as MessagePack."""
+    """For `Totals.packed`."""
     timeline, names, edges = captured.timeline, captured.names, np.array(captured.edges, np.int64)
     start, end = captured.edges[0], min(captured.edges[-1], timeline.exact_until)
     shown = visible(captured.blocks, timeline.schedule, start, end) if start < end else []
@@ -59,7 +61,7 @@ def add_up(store: FileStore, captured: Capture) -> bytes:
         (path, block, max(low, block.start), min(high, block.end))
         for (block, (low, high)), path in zip(shown, store.need(block for block, _ in shown), strict=True)
     ]
-    labels = labels_of(timeline, captured.edges, captured.rollup)
+    labels = shared_labels(timeline, captured.edges, captured.rollup)
     versions = np.array([label.version for label in labels], np.int64)
     sums: dict[Space, Integers] = {}
 
@@ -89,43 +91,52 @@ def add_up(store: FileStore, captured: Capture) -> bytes:
 
     wanted = np.flatnonzero(is_wanted).tolist()
     summed = partly_summed(timeline.schedule, captured.edges) if captured.rollup else {}
-    found = shares(
+    return packed_shares(
+        edges.take(wanted).tolist(),
         [labels[at] for at in wanted],
         versions.take(wanted).tolist(),
         {space: each.take(wanted, axis=0) for space, each in sums.items()},
         names,
         [summed.get(at) for at in wanted],
     )
-    return msgspec.msgpack.encode(found)
 
 
-def shares(
-    labels: Sequence[Label], versions: Sequence[int], sums: Sums, names: Names, summed: Sequence[set[str] | None]
-) -> list[Share]:
-    """`summed` has the types that only some of each window's minutes sum."""
+def packed_shares(
+    starts: Sequence[int],
+    labels: Sequence[Label],
+    versions: Sequence[int],
+    sums: Sums,
+    names: Names,
+    summed: Sequence[set[str] | None],
+) -> bytes:
+    """The labels' own times are ignored. `summed` has the types that only some of each window's minutes sum."""
     rows = {space: np.concatenate([each[:, :-1], _rest_of(each)], axis=1) for space, each in sums.items()}
-    is_used = np.zeros((len(labels), len(names) + 1), np.bool_)
+    is_used = np.zeros((len(labels), width := len(names) + 1), np.bool_)
+    is_used[:, -1] = True
     for each in rows.values():
         is_used |= each.any(axis=2)
     cells = np.flatnonzero(is_used).tolist()
     rows.setdefault(CAMPAIGNS, np.zeros((*is_used.shape, len(COUNT_NAMES)), np.int64))
     tallies = tallies_of({space: dict(zip(cells, each[is_used].tolist(), strict=True)) for space, each in rows.items()})
-    windows: list[dict[str, Tally]] = [{} for _ in labels]
-    keys = (*names, "")
+    if any(summed):
+        tallies = {
+            cell: each.summing(types) if (types := summed[cell // width]) else each for cell, each in tallies.items()
+        }
+    others = [*map(tallies.pop, range(width - 1, width * len(labels), width))]
+    listed = defaultdict[int, dict[str, Tally]](dict)
     for cell, tally in tallies.items():
-        index, place = divmod(cell, len(keys))
-        windows[index][keys[place]] = tally.summing(types) if (types := summed[index]) else tally
-    found, size = [], 0
-    for label, version, listed in zip(labels, versions, windows, strict=True):
-        other, text = listed.pop("", Tally()), msgspec.json.encode(listed)[1:-1]
-        if (size := size + len(text)) > limits.NETWORK_PART_BYTES:
+        listed[cell // width][names[cell % width]] = tally
+    texts, size = [b""] * len(labels), 0
+    for index, own in listed.items():
+        texts[index] = msgspec.json.encode(own)[1:-1]
+        if (size := size + len(texts[index])) > limits.NETWORK_PART_BYTES:
             raise Invalid(
                 f"one partition's advertisers would take over {limits.NETWORK_PART_BYTES // limits.MIB} MiB; "
                 "ask for a smaller top, a shorter range or a longer step"
             )
-        about = label.kind == "exact", label.closed, version, label.epochs or (label.epoch,), label.incomplete
-        found.append(Share(label.start, *about, text, other))
-    return found
+    exact, epochs = [each.kind == "exact" for each in labels], [each.epochs or (each.epoch,) for each in labels]
+    closed, incomplete = (map(attrgetter(name), labels) for name in ("closed", "incomplete"))
+    return msgspec.msgpack.encode([*map(Share, starts, exact, closed, versions, epochs, incomplete, texts, others)])
 
 
 def _rest_of(sums: Integers) -> Integers:
