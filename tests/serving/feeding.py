@@ -60,7 +60,7 @@ class Server:
     def _update(self, fetch: Fetch) -> Update:
         timeline = self.world.timeline
         mark = Watermark(timeline.position, timeline.time, timeline.exact_until, timeline.floor, 0)
-        update, unrendered = publish.draft_update(self.world.state, self.world.fold, fetch, mark)
+        update, unrendered, _ = publish.draft_update(self.world.state, self.world.fold, fetch, mark)
         assert not unrendered
         return msgspec.msgpack.decode(msgspec.msgpack.encode(update), type=Update)
 

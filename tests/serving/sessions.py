@@ -1,21 +1,37 @@
-"""The one-way messages of fetches, carried by a network that only has calls."""
+"""The one-way messages of fetches, carried by a network that only has calls.
+
+Each further answer to a standing fetch is collected by a call of its own: `Fetches` with no fetch, and that one's key.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import count
 from types import SimpleNamespace
 from typing import Any
 
-from kestrel.errors import KestrelError
+from msgspec.structs import replace
+
+from kestrel.errors import KestrelError, Unavailable
 from kestrel.serving.messages import Fetched, Fetches
+
+_KEYS = 1000
+_senders = count()
 
 
 def as_call(take: Callable[[Any, Fetches], None]) -> Callable[[Fetches], Awaitable[list[Fetched]]]:
-    """The leader's listener as a handler, which returns all its replies."""
+    """The leader's listener as a handler, which returns the first reply to each fetch."""
+    further: dict[int, tuple[int, asyncio.Queue[Fetched]]] = {}
 
     async def handle(request: Fetches) -> list[Fetched]:
-        replies: asyncio.Queue[Fetched] = asyncio.Queue()
-        take(SimpleNamespace(send=replies.put_nowait), request)
-        return [await replies.get() for _ in request.fetches]
+        if not request.fetches:
+            ((number, key),) = request.standing
+            if further.get(key, (None,))[0] != number:
+                raise Unavailable("the node has restarted")
+            return [await further[key][1].get()]
+        replies = {number: asyncio.Queue[Fetched]() for number in request.fetches}
+        further.update((key, (number, replies[number])) for number, key in request.standing)
+        take(SimpleNamespace(send=lambda each: replies[each.number].put_nowait(each), peer="", closed=False), request)
+        return [await each.get() for each in replies.values()]
 
     return handle
 
@@ -25,18 +41,24 @@ class Session:
 
     def __init__(self, process: Any, peer: str) -> None:
         self._process, self.peer, self.closed = process, peer, False
+        self._first_key, self._standing = _KEYS * next(_senders), dict[int, int]()
 
     def send(self, request: Fetches) -> None:
-        self._process.spawn(self._exchange(request))
+        standing = tuple((number, self._first_key + key) for number, key in request.standing)
+        self._standing.update((key, number) for number, key in standing)
+        self._process.spawn(self._exchange(replace(request, standing=standing)))
 
     async def _exchange(self, request: Fetches) -> None:
+        keys = dict(request.standing)
         try:
             replies = await self._process.call(self.peer, request, list[Fetched], 10.0)
         except KestrelError:
-            self.closed = True
+            self.closed |= bool(request.fetches) or any(self._standing[key] == number for number, key in keys.items())
             return
         for reply in replies:
             self._process.take_fetched(self.peer, reply)
+            if reply.goes_on and self._standing[key := keys[reply.number]] == reply.number:
+                self._process.spawn(self._exchange(Fetches({}, standing=((reply.number, key),))))
 
 
 class Sessions:

@@ -87,6 +87,11 @@ class Fetch(Read, frozen=True, omit_defaults=True):
     doubted: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
     """Advertisers that the sender has not seen to exist. See `Update.unknown`."""
 
+    @property
+    def may_stand(self) -> bool:
+        """It asks only for what has changed."""
+        return not (self.confirm or self.gaps or self.large)
+
 
 @topic(0x7DAF78FD)
 class Fetches(Struct, frozen=True):
@@ -95,6 +100,9 @@ class Fetches(Struct, frozen=True):
     fetches: dict[int, Fetch]
     on_tick: bool = False
     """Other busy processes are fetching at this moment too."""
+    standing: Annotated[tuple[tuple[int, int], ...], levels.Since(7, ignorable=True)] = ()
+    """The numbers of those that the leader may go on answering for a while, each time from its last answer's position.
+    Each comes with a key, and replaces the sender's earlier fetch with that key."""
 
 
 class Update(Struct, frozen=True, array_like=True):
@@ -127,6 +135,10 @@ class Fetched(Struct, frozen=True, array_like=True):
     number: int
     outcome: Update | str | None
     """Or why it is refused, or None if the node can't answer as the leader just now."""
+    waited_s: Annotated[float, levels.Since(7)] = 0.0
+    """A standing fetch had been at the leader for at least this long when the snapshot was taken."""
+    goes_on: Annotated[bool, levels.Since(7)] = False
+    """Another answer will follow under this number."""
 
 
 @topic(0xE18383FA)

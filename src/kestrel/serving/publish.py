@@ -1,4 +1,4 @@
-"""The replica's side of the change feed. It keeps no subscriptions: every fetch says what its sender has and wants."""
+"""The replica's side of the change feed. Every fetch says what its sender has and wants, and stands for seconds at most."""
 
 from __future__ import annotations
 
@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import astuple, replace
 
+from kestrel import limits
 from kestrel.counting.fold import Fold
 from kestrel.counting.spaces import VIEW_KEYS
 from kestrel.errors import KestrelError, NotLeader
@@ -44,11 +45,13 @@ from kestrel.serving.messages import (
     selection_of,
 )
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Watermark
+from kestrel.serving.rounds import FASTEST_UPDATE_S
 from kestrel.serving.views import copy_live_rows, live_rows
 from kestrel.serving.windows import Query, Top, is_known, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import joined
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import AFTER_TURN_S, until_next
 from kestrel.workers.pool import Lane
 
 if TYPE_CHECKING:
@@ -61,6 +64,8 @@ _GATHER_S = 0.003
 """The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
 _SLICE_S = 0.004
 """Fetches are answered for this long without a break. On a busy loop, each break takes a whole turn."""
+STANDING_ANSWERS, _STANDING_BYTES = 20, 128 * limits.KIB
+"""A standing fetch ends after so many answers, or after one of this size. That bounds what a slow reader is sent."""
 _AT_ONCE = 128
 _VIEW_ROW_BYTES = 800
 """A view's row takes as long to render as this much of campaigns."""
@@ -79,6 +84,8 @@ class Draft(NamedTuple):
 
     update: Update
     views: list[_CopiedView]
+    size: int
+    """The room that its small windows took."""
 
 
 _Rendered = dict[int, dict[Subject, bytes]]
@@ -90,6 +97,18 @@ class _Shared(NamedTuple):
 
     mark: Watermark
     rendered: _Rendered
+    closed_until: int
+    made_at: float
+
+
+class _Asked(NamedTuple):
+    session: Session
+    number: int
+    fetch: Fetch
+    key: tuple[str, int] | None
+    """Of a standing fetch."""
+    arrived: float
+    answers: int = 0
 
 
 def install(node: Host) -> None:
@@ -104,15 +123,25 @@ class _Publisher:
 
     def __init__(self, node: Host) -> None:
         self._node = node
-        self._waiting: dict[tuple[int, bool], list[tuple[Session, int, Fetch]]] = {}
+        self._waiting: dict[tuple[int, bool], list[_Asked]] = {}
+        self._standing: dict[tuple[str, int], _Asked] = {}
+        """The latest under each key. It waits for an answer, or rests until the next update."""
+        self._resting: list[_Asked] = []
         self._rendering = asyncio.Lock()
 
     def take(self, session: Session, request: Fetches) -> None:
+        keys, now = dict(request.standing), time.monotonic()
         for number, fetch in request.fetches.items():
-            if (key := (fetch.partition, fetch.confirm)) not in self._waiting:
-                self._waiting[key] = []
-                self._node.spawn(self._answer_all(*key, request.on_tick))
-            self._waiting[key].append((session, number, fetch))
+            key = (session.peer, keys[number]) if number in keys and fetch.may_stand else None
+            self._add(asked := _Asked(session, number, fetch, key, now), request.on_tick)
+            if key:
+                self._standing[key] = asked
+
+    def _add(self, asked: _Asked, on_tick: bool = False) -> None:
+        if (kind := (asked.fetch.partition, asked.fetch.confirm)) not in self._waiting:
+            self._waiting[kind] = []
+            self._node.spawn(self._answer_all(*kind, on_tick))
+        self._waiting[kind].append(asked)
 
     async def _answer_all(self, partition: int, confirm: bool, on_tick: bool) -> None:
         if confirm and on_tick:
@@ -123,15 +152,40 @@ class _Publisher:
         waiting = self._waiting.pop((partition, confirm))
         may_answer = not confirm or await _still_leads(self._node, partition)
         until, shared = time.monotonic() + _SLICE_S, list[_Shared]()
-        for session, number, fetch in waiting:
-            outcome = self._node.closed or (self._answer(fetch, shared) if may_answer else None)
+        for asked in waiting:
+            if asked.key:
+                if self._standing.get(asked.key) is not asked:
+                    continue
+                del self._standing[asked.key]
+            outcome = self._node.closed or (self._answer(asked.fetch, shared) if may_answer else None)
             if isinstance(outcome, Draft) and outcome.views:
-                self._node.spawn(self._send_rendered(session, number, outcome))
+                self._node.spawn(self._send_rendered(asked.session, asked.number, outcome))
+            elif isinstance(outcome, Draft) and asked.key:
+                self._send_standing(asked.key, asked, outcome, shared[0])
             else:
-                session.send(Fetched(number, outcome.update if isinstance(outcome, Draft) else outcome))
+                asked.session.send(Fetched(asked.number, outcome.update if isinstance(outcome, Draft) else outcome))
             if time.monotonic() > until:
                 await asyncio.sleep(0)
                 until, shared = time.monotonic() + _SLICE_S, []
+
+    def _send_standing(self, key: tuple[str, int], asked: _Asked, draft: Draft, shared: _Shared) -> None:
+        """Its successor is the fetch that its sender would make next."""
+        update, session = draft.update, asked.session
+        is_plain = draft.size < _STANDING_BYTES and update.changed is not None and not update.large
+        goes_on = is_plain and asked.answers + 1 < STANDING_ANSWERS and not session.closed
+        session.send(Fetched(asked.number, update, shared.made_at - asked.arrived, goes_on))
+        if goes_on:
+            if not self._resting:
+                self._node.spawn(self._repeat())
+            fetch = replace(asked.fetch, since=update.watermark.position, closed_until=shared.closed_until)
+            self._standing[key] = _Asked(session, asked.number, fetch, key, asked.arrived, asked.answers + 1)
+            self._resting.append(self._standing[key])
+
+    async def _repeat(self) -> None:
+        await asyncio.sleep(until_next(FASTEST_UPDATE_S, AFTER_TURN_S))
+        resting, self._resting = self._resting, []
+        for asked in resting:
+            self._add(asked)
 
     def _answer(self, fetch: Fetch, shared: list[_Shared]) -> Draft | None:
         """`shared` holds one at most."""
@@ -139,8 +193,10 @@ class _Publisher:
             partition = self._node.leading(fetch.partition)
             if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
                 self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
-            shared[:] = shared or [_Shared(source.watermark(partition), {})]
-            return _read(partition, fetch, fetch.confirm, *shared[0])
+            if not shared:
+                now = time.monotonic()
+                shared.append(_Shared(source.watermark(partition), {}, partition.timeline.closed_until, now))
+            return _read(partition, fetch, fetch.confirm, shared[0].mark, shared[0].rendered)
         return None
 
     async def stand_in(self, fetch: Fetch) -> Update:
@@ -219,7 +275,7 @@ def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark, render
         reply.fill(gap)
     for interest in fetch.interests:
         reply.add_changed(interest)
-    reply.room = LARGE_REPLY_BYTES
+    size, reply.room = REPLY_BYTES - reply.room, LARGE_REPLY_BYTES
     for gap in fetch.large:
         reply.fill_large(gap)
     windows = [(minute, [*each], [*each.values()]) for minute, each in reply.by_minute.items() if each]
@@ -228,7 +284,7 @@ def draft_update(state: State, fold: Fold, fetch: Fetch, mark: Watermark, render
     update = Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
     if fetch.doubted:
         update = replace(update, unknown=tuple(name for name in fetch.doubted if not is_known(timeline, fold, name)))
-    return Draft(update, reply.views)
+    return Draft(update, reply.views, size)
 
 
 class _Windows:

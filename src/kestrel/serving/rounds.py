@@ -1,4 +1,8 @@
-"""Fetches from the change feeds for all of a process's channels, with one message to each leading node in a round."""
+"""Fetches from the change feeds for all of a process's channels, with one message to each leading node in a round.
+
+A process with few streams would pay more for its fetches than for them, and so would its leaders. So its fetches
+*stand*: a leader answers each again and again, and the process sends another only if it wants something else.
+"""
 
 from __future__ import annotations
 
@@ -9,6 +13,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from itertools import count
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from kestrel import metrics
 from kestrel.errors import KestrelError, Unavailable
@@ -51,6 +57,13 @@ class _Asked(NamedTuple):
     sent: float
     began: float
     """The same moment as an `uptime`."""
+    stands: bool = False
+    """It has been answered, and its leader goes on from there. So another fetch may replace it at any time."""
+
+
+def _is_repeated(fetch: Fetch, standing: Fetch) -> bool:
+    """The leader knows what was closed at its own last answer."""
+    return replace(fetch, closed_until=standing.closed_until) == standing
 
 
 class Rounds:
@@ -112,22 +125,20 @@ class Rounds:
     def _fetch(self, now: float, on_tick: bool) -> bool:
         """Returns whether a channel has waited since before this round, or can't reach its leader."""
         batches: defaultdict[Session, dict[int, Fetch]] = defaultdict(dict)
-        leaders, stalled = self._host.leaders, False
-        for channel in self.channels:
+        standing: defaultdict[Session, list[tuple[int, int]]] = defaultdict(list)
+        leaders, stalled, may_stand = self._host.leaders, False, self.period_s() == FASTEST_UPDATE_S
+        for key, channel in enumerate(self.channels):
             leader, asked = leaders.leader_of(channel.partition), self._asked.get(channel)
-            if (
-                asked
-                and asked.session.peer == leader
-                and not asked.session.closed
-                and now < asked.sent + FETCH_TIMEOUT_S
-            ):
-                fetch: Fetch | None = asked.fetch
-            else:
+            if asked and (asked.session.peer != leader or asked.session.closed or now >= asked.sent + FETCH_TIMEOUT_S):
+                asked = None
+            fetch = asked.fetch if asked and not asked.stands else channel.request()
+            if not asked or (asked.stands and fetch and not _is_repeated(fetch, asked.fetch)):
                 self._asked.pop(channel, None)
-                fetch = channel.request()
                 if fetch and leader and (session := self._host.network.session_with(leader, bool(fetch.large))):
                     asked = self._asked[channel] = _Asked(next(self._numbers), fetch, session, now, uptime())
                     batches[session][asked.number] = fetch
+                    if may_stand and channel.streams and fetch.may_stand:
+                        standing[session].append((asked.number, key))
             if fetch is None:
                 self._stop_waiting(channel)
             elif source.is_doubted(self._host, channel.partition):
@@ -139,7 +150,7 @@ class Rounds:
                 stalled = True
                 self._doubt(channel, fetch, now > channel.unanswered_since + source.DOUBT_S)
         for session, fetches in batches.items():
-            session.send(Fetches(fetches, on_tick))
+            session.send(Fetches(fetches, on_tick, tuple(standing[session])))
         return stalled
 
     def _doubt(self, channel: Channel, fetch: Fetch, overdue: bool) -> None:
@@ -170,14 +181,17 @@ class Rounds:
         asked, answered = self._asked.pop(channel), time.monotonic()
         if isinstance(reply.outcome, Update):
             self._stop_waiting(channel)
-            channel.take(asked.fetch, reply.outcome, asked.began)
+            channel.take(asked.fetch, reply.outcome, min(asked.began + reply.waited_s, uptime()))
+            if reply.goes_on:
+                fetch = replace(asked.fetch, since=reply.outcome.watermark.position)
+                self._asked[channel] = _Asked(asked.number, fetch, asked.session, asked.sent, asked.began, True)
         else:
             if reply.outcome is not None:
                 channel.refuse(Unavailable(reply.outcome))
             self._host.leaders.doubt(channel.partition)
             self._wake_in(TICK_S / 2)
         if metrics.is_sampled():
-            _WAITS.labels("fetch").observe(answered - asked.sent)
+            _WAITS.labels("fetch").observe(answered - asked.sent - reply.waited_s * asked.stands)
             _WAITS.labels("write").observe(time.monotonic() - answered)
 
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
