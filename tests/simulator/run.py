@@ -91,6 +91,7 @@ def _surroundings():
             patch("kestrel.slowpath.tail.read_located", iter),
             patch("kestrel.stripes.tails.read_located", iter),
             patch("kestrel.stripes.loading.LAST_PIECES", 1),
+            patch("kestrel.stripes.loading.HELPED_ROWS", 2),
             patch("kestrel.archive.runs.LEAST_IDS", 1),
             patch("kestrel.epochs.shares.WORTHWHILE_BYTES", 1),
             patch("kestrel.slowpath.subtotals.read_located", iter),

@@ -192,7 +192,7 @@ BUGS = {
 }
 
 
-def play(script):
+def play(script, seed=SEED):
     async def story(world):
         scene = RetiringScene(world)
         await scene.wait_for(lambda: scene.timeline.closed_until == scene.minute)
@@ -200,7 +200,7 @@ def play(script):
         async with asyncio.timeout(200):
             await script(scene)
 
-    simulate(SEED, story)
+    simulate(seed, story)
 
 
 @pytest.mark.parametrize("script", BUGS)

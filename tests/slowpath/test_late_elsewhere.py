@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from kestrel.archive.keys import Division, divide
 from kestrel.counting.decode import Router
 from kestrel.counting.epoch import Epoch
 from kestrel.errors import NotFound
@@ -47,3 +48,19 @@ def test_a_step_reads_only_their_row_groups_unless_no_holder_supplies_those(tmp_
     else:
         with pytest.raises(MissingFiles, match=archive.name):
             run_step(store, late)
+
+
+def test_a_piece_of_its_ids_is_divided_from_a_part_of_its_bytes(tmp_path, monkeypatch):
+    def from_holder(ref, offset, size):
+        sizes.append(size)
+        return memoryview(holder.path(ref.name).read_bytes())[offset : offset + size]
+
+    monkeypatch.setattr("kestrel.archive.layout.GROUP_ROWS", 200)
+    monkeypatch.setattr("kestrel.storage.ranges._TAIL_BYTES", 64)
+    monkeypatch.setattr("kestrel.storage.ranges.GAP_BYTES", 0)
+    holder, store, sizes = FileStore(tmp_path / "holder"), FileStore(tmp_path / "other"), []
+    archive, _ = run_step(holder, step_with(range(ARCHIVED), 0, MINUTE)).files
+    store.ranges.from_holders, store.ranges.whole_bytes = from_holder, 0
+    job = Division(archive, Settings(1), 0, 0, ARCHIVED, 1, 5, 3)
+    assert all(keys := divide(store, job)) and keys == divide(holder, job)
+    assert 0 < sum(sizes) < archive.size / 2

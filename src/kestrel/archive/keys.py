@@ -7,7 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from kestrel.archive.minutes import Minutes
-from kestrel.archive.scan import Selection
+from kestrel.archive.scan import Selection, in_turn
 from kestrel.counting.columns import Columns
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import INHERITED
@@ -63,7 +63,8 @@ def divide(store: FileStore, job: Division) -> list[bytes]:
     selection = Selection(Minutes(job.start, END_OF_TIME), job.after, job.through)
     parts = selection.parts(store, [job.file])
     found: list[list[bytes]] = [[] for _ in range(job.shares)]
-    for part in (each for each in parts if each.number % job.pieces == job.piece and not each.group.clicks):
+    wanted = [each for each in parts if each.number % job.pieces == job.piece and not each.group.clicks]
+    for part in in_turn([(each.path, each.number, each.group) for each in wanted]):
         if len(reading := selection.open(part)):
             for own, some in zip(found, divide_events(reading.events(), job.settings, job.shares), strict=True):
                 own.append(some)

@@ -149,10 +149,6 @@ def _positions(entries: Sequence[Entry]) -> tuple[int, int]:
     return entries[0].position, entries[-1].position
 
 
-def _columns(entries: Sequence[Entry]) -> Columns:
-    return Columns.from_rows([entry.payload for entry in entries], entries[0].position)
-
-
 def calls_plugins(timeline: Timeline) -> bool:
     """Whether counting its open windows may call custom rules, or a plugin's definition."""
     pending = [(0, timeline.pending.epoch)] if timeline.pending else []
@@ -205,6 +201,8 @@ class State:
         self._trickle: deque[int] = deque(maxlen=TRICKLE_ENTRIES)
         """The log times of the latest such entries, counted or not, as far back as they came in close succession."""
         self._prepared: _Prepared | None = None
+        self.decoded: Callable[[Entry], Columns | None] = lambda _: None
+        """An entry's events, if its leader still has them from before it wrote it."""
         self.judged: Judged | None = None
         """Set only while the entries that `judging` was given are applied."""
         self.tried = self.inherited = 0
@@ -487,13 +485,17 @@ class State:
             self._fold.ids.settings = timeline.settings
             self._fold.forget(timeline.exact_until)
 
+    def _columns(self, entries: Sequence[Entry]) -> Columns:
+        known = self.decoded(entries[0]) if len(entries) == 1 else None
+        return known or Columns.from_rows([entry.payload for entry in entries], entries[0].position)
+
     def awaits_disk(self, fold: Fold, *entries: Entry) -> Lookup | None:
         """What another thread should `read` first, so that counting the entries does not wait for the disk."""
         prepared, self._prepared = self._prepared, None
         if not (entries[0].events and fold.ids.runs):
             return None
         if prepared is None or prepared.positions != _positions(entries) or not fold.ids.is_current(prepared.lookup):
-            columns, fold.ids.settings = _columns(entries), self.timeline.settings
+            columns, fold.ids.settings = self._columns(entries), self.timeline.settings
             lookup = fold.look_up(columns, self.timeline.closed_at(entries[0]))
             prepared = _Prepared(_positions(entries), columns, lookup)
         self._prepared = prepared
@@ -578,7 +580,7 @@ class State:
         elif prepared and prepared.positions == _positions(entries):
             verdicts = fold.judge(columns := prepared.columns, closed_until, prepared.lookup)
         else:
-            verdicts = fold.judge(columns := _columns(entries), closed_until)
+            verdicts = fold.judge(columns := self._columns(entries), closed_until)
         first = entries[0].position
         parts = [slice(entry.position - first, entry.position - first + entry.count) for entry in entries]
         self._verdicts += [(first + part.start, verdicts[part]) for part in parts]

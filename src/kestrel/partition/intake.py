@@ -43,6 +43,8 @@ class Submission(NamedTuple):
 Reply = Callable[[Submission, Result, int], None]
 """The last argument is the gateway's credit."""
 _Group = list[tuple[Admitted, Submission]]
+_Decoded = dict[tuple[int, ...], Columns]
+"""The events of parts that would share an entry, under the `id` of each part."""
 
 
 class _Written(NamedTuple):
@@ -51,6 +53,7 @@ class _Written(NamedTuple):
     parts: _Group
     earlier: dict[int, NDArray[np.bool_]] | None = None
     """If its part was cut into several entries: the others' positions, and which of their events are pending."""
+    decoded: Columns | None = None
 
 
 class Intake:
@@ -113,13 +116,13 @@ class Intake:
         screened = screened or [[]] * len(self.queued)
         queued, self.queued = self.queued[: len(screened)], self.queued[len(screened) :]
         exempted: Exemptions = []
-        if queued and not terms.takes_impressions:  # Nearly always all are clicks, and one look at all is cheaper.
-            are_clicks = Columns.from_rows([each.part.rows for each in queued]).click.all()
-            terms = terms._replace(takes_impressions=bool(are_clicks))
-        are_all_own = not queued or self._owns([each.part for each in queued])
+        decoded = _decode([each.part for each in queued]) if self.share or not terms.takes_impressions else {}
+        if not terms.takes_impressions:  # Nearly always all are clicks, and one look at all is cheaper.
+            terms = terms._replace(takes_impressions=all(each.click.all() for each in decoded.values()))
+        are_all_own = all(map(self._owns, decoded.values()))
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
-            if not (are_all_own or self._owns([part])):
+            if not (are_all_own or self._owns(Columns.from_rows(part.rows))):
                 self.misrouted += 1
                 admitted = Admitted(b"", 0, np.full(part.count, Outcome.REFUSED, np.uint8), MISROUTED)
             if not admitted.written:
@@ -127,7 +130,7 @@ class Intake:
                 self.answer(submission, admitted.result(None, 0, time))
                 continue
             if group and (exemptions or size + part.size > ENTRY_BYTES or events + admitted.written > most_events):
-                self._append(leader, now, time, group)
+                self._append(leader, now, time, group, decoded)
                 group, size, events = [], 0, 0
             exempted += (exemptions := _among_written(exemptions, admitted))
             if admitted.written > most_events:
@@ -139,14 +142,20 @@ class Intake:
             group.append((admitted, submission))
             size, events = size + part.size, events + admitted.written
         if group:
-            self._append(leader, now, time, group)
+            self._append(leader, now, time, group, decoded)
         return exempted
+
+    def decoded(self, entry: Entry) -> Columns | None:
+        """Its events, if it is the next that this leader wrote, and they were decoded to check them."""
+        if self._written and (next_one := self._written[0]).entry.position == entry.position and next_one.decoded:
+            return next_one.decoded.placed(entry.position)
+        return None
 
     def folded(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float, run: int = 0) -> None:
         """`began` is when folding this entry did."""
         if not self._written:
             return
-        last, written_at, parts, earlier = self._written[0]
+        last, written_at, parts, earlier, _ = self._written[0]
         if earlier and pending is not None and entry.position in earlier:
             earlier[entry.position] = pending
         if last.position != entry.position:
@@ -185,13 +194,26 @@ class Intake:
         self._written.clear()
         self.bytes, self._credits = 0, Credits()
 
-    def _owns(self, parts: list[Part]) -> bool:
-        return self.share is None or are_in_share(Columns.from_rows([part.rows for part in parts]), self.share)
+    def _owns(self, events: Columns) -> bool:
+        return self.share is None or are_in_share(events, self.share)
 
-    def _append(self, leader: Leader, now: Now, time: int, group: _Group) -> None:
+    def _append(self, leader: Leader, now: Now, time: int, group: _Group, decoded: _Decoded) -> None:
         rows = b"".join([admitted.rows for admitted, _ in group])
         entry = leader.append(now, time, rows, sum(admitted.written for admitted, _ in group), events=True)
-        self._written.append(_Written(entry, now.monotonic, group))
+        is_whole = decoded and all(admitted.outcomes is None for admitted, _ in group)
+        events = decoded.get(tuple(id(each.part) for _, each in group)) if is_whole else None
+        self._written.append(_Written(entry, now.monotonic, group, decoded=events))
+
+
+def _decode(parts: list[Part]) -> _Decoded:
+    """In the groups that `write` makes if it refuses nothing, so that the fold can use them too."""
+    groups, size = list[list[Part]](), ENTRY_BYTES
+    for part in parts:
+        if (size := size + part.size) > ENTRY_BYTES or not groups:
+            groups.append([])
+            size = part.size
+        groups[-1].append(part)
+    return {tuple(map(id, group)): Columns.from_rows([part.rows for part in group]) for group in groups}
 
 
 def shifted(exemptions: Exemptions, by: int) -> Exemptions:

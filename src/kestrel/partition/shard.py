@@ -374,6 +374,7 @@ class Shard(ABC):
             self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
             self.node.replication.wake(self)
         elif self.fold:
+            self.state.decoded = self.intake.decoded
             self._serving, self._duties = leader, self.node.spawn(self.node.lead(self))
             self._served_through = term, 0
             if term > 2 and (phases := self.replica.describe_takeover(now)):

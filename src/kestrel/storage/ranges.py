@@ -92,6 +92,8 @@ class RangeCache:
         self.capacity = capacity
         self.waits = waits
         self.size = 0
+        self.whole_bytes = MERGED_BYTES
+        """A larger archive of other nodes is read in parts."""
         self.from_holders: Callable[[FileRef, int, int], memoryview] | None = None
         """Reads a part of a file that other nodes hold. Only workers can."""
         self._requests: OrderedDict[_Request, None] = OrderedDict()
@@ -101,7 +103,7 @@ class RangeCache:
 
     def reads(self, ref: FileRef) -> bool:
         """Whether a file that is not on this node is read in parts, or else fetched whole."""
-        is_large = ref.is_joined or (ref.kind == "archive" and ref.size > MERGED_BYTES)
+        is_large = ref.is_joined or (ref.kind == "archive" and ref.size > self.whole_bytes)
         is_large |= self.waits and ref.share is not None and ref.size > STRIPED_BYTES
         return bool(ref.bucket or (self.from_holders and is_large))
 

@@ -1,6 +1,7 @@
 """Gives a log the ids that earlier logs saved. See `journal/warming-stripes.md`.
 
-Where no run has them, a node that holds the archive or the log reads it once, and sends each log the keys of its share.
+Where no run has them, one node reads each piece of an archive or a log, and sends each log the keys of its share.
+The few nodes that hold the archives are overloaded already, so the new logs' nodes take pieces too.
 """
 
 import asyncio
@@ -30,10 +31,12 @@ from kestrel.times import until_tick
 from kestrel.topics import topic
 
 PIECE_ROWS = 2**18
-AT_ONCE = 8
+AT_ONCE, TAILS_AT_ONCE = 32, 8
 """Pieces that a log asks for. All logs ask in the same order, so few have to be kept."""
+HELPED_ROWS = PIECE_ROWS // 2
+"""A smaller archive is left to its holders. Another node would spend longer on asking for its parts."""
 KEPT_PIECES, KEPT_S = 96, 5.0
-LAST_PIECES = 3
+LAST_PIECES, MOST_ASKED = 3, 4
 ANSWER_S, TAIL_ANSWER_S = 5.0, 1.0
 BUSY_S = 0.25
 """A node declines a piece that it would take this long to get to. Otherwise the slowest holder would set the pace."""
@@ -164,8 +167,8 @@ class Loader:
         tails = deque(tail for piece in pieces for tail in piece.tails)
         keys, found = list[bytes](), dict[Tail, bytes]()
 
-        async def fetch() -> None:
-            while tails:
+        async def fetch(takes_tails: bool) -> None:
+            while takes_tails and tails:
                 division = TailDivision(tails.popleft(), fold.ids.settings, closed_until, shares)
                 if (some := await self._tail_keys(AskTailKeys(division, index, len(pieces) <= LAST_PIECES))) is None:
                     tails.clear()
@@ -174,7 +177,7 @@ class Loader:
             while jobs:
                 keys.append(await self._keys_of(AskKeys(jobs.popleft(), index)))
 
-        await all_of(fetch() for _ in range(min(AT_ONCE, len(tails) + len(jobs))))
+        await all_of(fetch(turn < TAILS_AT_ONCE) for turn in range(min(AT_ONCE, len(tails) + len(jobs))))
         whole = list(takewhile(lambda piece: all(tail in found for tail in piece.tails), pieces))
         keys += [found[tail] for piece in whole for tail in piece.tails]
         if keys:
@@ -195,11 +198,13 @@ class Loader:
                     yield Division(file, self._fold.ids.settings, start, after, through, piece, pieces, shares)
 
     async def _keys_of(self, request: AskKeys) -> bytes:
-        """Every log chooses the same holder, and spares the leaders of the present logs."""
+        """Every log chooses the same node, and spares the leaders of the present logs."""
         node, job = self._node, request.division
-        logs = layouts.read(node.view.documents, self._home).stripes or (self._home,)
-        busy, name = set(map(node.leaders.leader_of, logs)), f"{job.file.name} {job.piece} "
-        if (keys := await self._ask(job.file.holders, busy, name, request, ANSWER_S)) is not None:
+        layout, name = layouts.read(node.view.documents, self._home), f"{job.file.name} {job.piece} "
+        busy = {node.leaders.leader_of(log) for log in node.view.routes if log not in layout.planned}
+        plans = filter(None, map(node.view.plans.get, layout.planned if job.file.rows >= HELPED_ROWS else ()))
+        helpers = {each for plan in plans for each in plan.nodes} - busy
+        if (keys := await self._ask([*helpers.union(job.file.holders)], busy, name, request, ANSWER_S)) is not None:
             return keys
         return (await node.workers.run("ids", divide, job))[request.share]
 
@@ -216,7 +221,7 @@ class Loader:
         def rank(holder: str) -> tuple[bool, bool, int]:
             return holder in self._silent, holder in busy, xxh3_64_intdigest(f"{name}{holder}".encode())
 
-        turns = deque((holder, request) for holder in sorted(holders, key=rank))
+        turns = deque((holder, request) for holder in sorted(holders, key=rank)[:MOST_ASKED])
         while turns:
             holder, request = turns.popleft()
             try:

@@ -203,6 +203,8 @@ def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes], ranges: Ra
     store = ColdStore(root) if lane in IDLE_LANES else JobStore(root)
     if lane == "step":
         store.ranges = RangeCache(STEP_CACHE_BYTES, waits=False)
+    if lane == "ids":  # Each job needs three columns of a few row groups.
+        store.ranges.whole_bytes = 0
     store.ranges.from_holders = ranges.read
     read_lists_with(partial(read_list, store))
     while job := wire.read(jobs):
