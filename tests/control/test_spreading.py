@@ -189,7 +189,7 @@ def test_a_log_that_is_too_much_for_each_of_its_leaders_is_spread_although_they_
 @pytest.mark.parametrize(("slow", "logs"), [({"n0"}, 1), ({"n9"}, 5)])
 def test_a_slow_leader_gets_time_to_hand_over_before_its_refusals_count(story, slow, logs):
     story.slow, story.refused = slow, {0: MIB}
-    assert story.run(4, 0.5, 0.3) == [logs, 1] and story.run(4, 0.5, 0.3) == [5, 1]
+    assert story.run(3, 0.5, 0.3) == [logs, 1] and story.run(1, 0.5, 0.3) == [5, 1]
 
 
 def test_slow_nodes_have_no_room(story):

@@ -55,7 +55,8 @@ LEAST_ROOM = 0.6
 """The share of the nodes that must have room. On six machines near their limit, about half seemed to."""
 CRAMPED = 4
 """A partition that refuses a third of its events, and whose share of the nodes is this many times its logs, needs no
-room. The other nodes then look full only because they decode those events again and again."""
+room. The other nodes then look full only because they decode those events again and again. A flood also makes any
+leader slow, so it gets half of the `RELIEF_PATIENCE`."""
 FILLING_CORES = 0.55
 """A full node counts only against a log that costs this much."""
 CUT_FROM_BYTES, CUT_CORES = 0.75 * BACKLOGGED_AT * limits.UNARCHIVED_BYTES, AIMED_CORES / 2
@@ -238,7 +239,9 @@ class Spreader:
         troubled_at = max(self._failed_at, self._rose_at) if self._is_minor(home) else self._failed_at
         leaders = (self._roster.records[self._view.routes[each.partition].leader] for each in reports)
         is_slowed = now < self._relieved_at + RELIEF_S or any(each.report.slow for each in leaders)
-        patience = CATCH_UP_PATIENCE if now < troubled_at + CATCH_UP_S else RELIEF_PATIENCE if is_slowed else 1
+        is_cramped = self._refuses[home] and self._fair_logs(home) >= CRAMPED * len(reports)
+        for_relief = RELIEF_PATIENCE // (1 + is_cramped) if is_slowed else 1
+        patience = CATCH_UP_PATIENCE if now < troubled_at + CATCH_UP_S else for_relief
         demand.observe(len(reports), cores, now, 1 if self._above else patience)
         return not is_held
 
@@ -247,8 +250,10 @@ class Spreader:
         return need_of(report, refused[report.partition], leader.report.has_room or self._is_minor(home))
 
     def _is_minor(self, home: int) -> bool:
-        share = self._share_of_load(home)
-        return 2 * share < 1 and LEADING_SHARE * self._nodes * share < MINOR_FAIR_LOGS
+        return 2 * self._share_of_load(home) < 1 and self._fair_logs(home) < MINOR_FAIR_LOGS
+
+    def _fair_logs(self, home: int) -> float:
+        return LEADING_SHARE * self._nodes * self._share_of_load(home)
 
     def _share_of_load(self, home: int) -> float:
         return self._offered[home] / (self._all_offered or 1)

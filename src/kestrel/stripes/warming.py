@@ -4,6 +4,7 @@ A planned stripe goes on asking, and follows the old logs until the home opens i
 """
 
 import asyncio
+import logging
 import math
 from functools import partial
 
@@ -30,13 +31,18 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
 
+logger = logging.getLogger(__name__)
+
 ANSWER_WITHIN_S = 0.25
 """A home that has no news for a planned stripe holds its question this long."""
 CUT_EVERY_S = 0.1
 """Planned stripes trail the old logs by about this long."""
 PROGRESS = 0.7
 """A planned stripe is still catching up while each load takes less than this share of the last one's time."""
+SHORT_S = 0.15
+"""It has caught up anyway once its next load should take this long. That one will be in the pause."""
 HEAD_START_S = 1.0
+NOTED_S = 0.5
 _TIMEOUT_S = 30.0
 
 
@@ -183,7 +189,12 @@ async def fold_from_archive(node: Host, partition: StripeShard, rebuild: Rebuild
             if has_all and history.opened is not None:
                 break
             took_s = node.now().monotonic - began
-            is_warm = has_all and bool(partition.replica.leader) and not CUT_EVERY_S < took_s < PROGRESS * last_took_s
+            next_s = took_s * took_s / last_took_s if 0 < last_took_s < math.inf else took_s
+            is_gaining = took_s < PROGRESS * last_took_s and next_s > SHORT_S
+            is_warm = has_all and bool(partition.replica.leader) and not is_gaining
+            if partition.replica.leader and took_s > NOTED_S:
+                said = partition.number, fold.remembered, took_s, len(later.pieces), len(history.files)
+                logger.info("partition %d: has %d ids after a load of %.1f s, of %d tails and %d archives", *said)
             if not (has_all and history.unarchived):  # A home of release 0.5.0 answers at once, also without news.
                 await asyncio.sleep(CUT_EVERY_S)
             last_took_s = took_s if has_all else math.inf

@@ -58,6 +58,8 @@ SMALL_STEP_BYTES = 2 << 20
 QUEUED_JOBS = 1024
 READS_AT_ONCE = 32
 """Sent ahead to a reader's process. One at a time, a busy loop would finish only a job in every few turns."""
+PIPE_BYTES = 4 << 20
+"""A busy loop empties a pipe once in a turn, and the worker waits meanwhile. Linux grants twice `wmem_max` at most."""
 READ_TURNS, READ_TURNS_EACH = 16, 2
 STOP_EVERY_S = 0.05
 IDLE_EXIT_S = 180.0
@@ -165,7 +167,7 @@ class _Worker:
         self.prepared = float("-inf")
         self.is_releasing = False
         self._queued = 0
-        self.sends_ahead = lane in ("read", "stream", "series")
+        self.sends_ahead = lane in ("read", "stream", "series", "ids")
         self.clients = FairQueue(READ_TURNS, READ_TURNS_EACH) if self.sends_ahead else FairQueue(1, 1)
         self.groups: defaultdict[str, FairQueue] = defaultdict(lambda: FairQueue(1, 1))
         self._turns = asyncio.Semaphore(READS_AT_ONCE if self.sends_ahead else 1)
@@ -244,6 +246,8 @@ class _Worker:
             ours, theirs = socket.socketpair()
             with theirs, contextlib.ExitStack() as on_failure:
                 on_failure.enter_context(ours)
+                for end in ours, theirs:
+                    end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, PIPE_BYTES)
                 ranges, their_ranges = map(on_failure.enter_context, socket.socketpair())
                 with their_ranges, open(memory_file("meter"), "rb", 0) as memory:
                     meter = Meter(memory.fileno())
