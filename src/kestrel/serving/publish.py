@@ -1,4 +1,4 @@
-"""The replica's side of the change feed. Every fetch says what its sender has and wants, and stands for seconds at most."""
+"""The replica's side of the change feed. Each fetch says what its sender has and wants, and stands 2 s at most."""
 
 from __future__ import annotations
 
