@@ -40,7 +40,7 @@ SHAPES = {
     "tiny": "--batch 2 --senders 3000",
 }
 _RUN = "--history 0 --no-replay --warm-up 10s --settle 25s --give-up 3s"
-_LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 35
+_LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 42
 _START_S = 60
 
 
@@ -113,7 +113,7 @@ def _is_healthy(url: str) -> bool:
     return False
 
 
-def _next_start() -> int:
+def next_start() -> int:
     """Leaves the generator time to start and warm up."""
     earliest = math.ceil(time.time()) + _READY_S
     return earliest + (_LATENESS_S - _BEFORE_CLOSING_S - earliest) % 60
@@ -123,6 +123,14 @@ def _start_of(log: str) -> int | None:
     """The second in which the measured time began."""
     found = re.search(r"measuring for .* from (\S+)", log)
     return int(datetime.fromisoformat(found[1]).timestamp()) if found else None
+
+
+def bench(nodes: Nodes, rate: int, shape: str, flags: list[str]) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "kestrel", "bench", "--json", f"--url={','.join(nodes.urls)}"]
+    command += [f"--rate={rate}", f"--processes={len(os.sched_getaffinity(0))}"]
+    command += [*(f"--pid={pid}" for pid in nodes.pids), *f"{_RUN} {SHAPES[shape]}".split(), *flags]
+    done = subprocess.run(command, env=os.environ | {"KESTREL_TOKEN": nodes.token}, capture_output=True, text=True)
+    return done if done.stdout else sys.exit(done.stderr)
 
 
 def main() -> int:
@@ -136,18 +144,12 @@ def main() -> int:
     add_cluster_flags(parser)
     args, bench_flags = parser.parse_known_args()
     with three_nodes(args) as nodes:
-        command = [sys.executable, "-m", "kestrel", "bench", "--json", f"--url={','.join(nodes.urls)}"]
-        command += [f"--rate={args.rate}", f"--processes={len(os.sched_getaffinity(0))}"]
-        command += [*(f"--pid={pid}" for pid in nodes.pids), *f"{_RUN} {SHAPES[args.shape]}".split()]
-        command += [f"--start-at={_next_start() * 1000}", f"--duration={30 if args.quick else 90}s"]
-        environment = os.environ | {"KESTREL_TOKEN": nodes.token}
-        bench = subprocess.run([*command, *bench_flags], env=environment, capture_output=True, text=True)
-    if not bench.stdout:
-        sys.exit(bench.stderr)
-    figures = json.loads(bench.stdout)
+        timing = [f"--start-at={next_start() * 1000}", f"--duration={30 if args.quick else 90}s"]
+        done = bench(nodes, args.rate, args.shape, [*timing, *bench_flags])
+    figures = json.loads(done.stdout)
     if args.out:
         with args.out.open("a") as out:
-            print(json.dumps({"arguments": sys.argv[1:], "start": _start_of(bench.stderr)} | figures), file=out)
+            print(json.dumps({"arguments": sys.argv[1:], "start": _start_of(done.stderr)} | figures), file=out)
     saved, freshness_ms = figures["saved_per_s"], (figures["freshness_ms"] or {}).get("p99") or math.inf
     cores = {kind: round(each, 2) for kind, each in figures["cores"].items() if each >= 0.02}
     is_carried = figures["ok"] and freshness_ms < 1000

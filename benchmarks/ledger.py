@@ -1,7 +1,9 @@
 """Where an event's CPU goes: each stage's nanoseconds beside its floor, and the counts that noise hardly moves.
 
     python -m benchmarks.ledger [--kestrel OTHER_CHECKOUT/.venv/bin/kestrel] [--flags "--scale 0.5"] [--functions 40]
+    taskset -c 0-7 python -m benchmarks.ledger --capacity 400000 [--shape fat] [--kestrel ...]
 
+The first takes the standard load, and the second the nodes and load of `benchmarks.capacity --tls`.
 It needs perf and ss on the PATH, and the right to trace processes. The kernel gives each process's and thread's
 CPU time. Stack samples only divide a node's threads among the stages, by the innermost package that names one.
 Sampling adds a few percent, so take the cost itself from `benchmarks.front standard`.
@@ -19,15 +21,18 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import psutil
 
+from benchmarks import capacity
 from benchmarks import rig as rigs
 from benchmarks.front import describe
-from benchmarks.rig import Rig, rig
+from benchmarks.rig import rig
 from kestrel.bench.plan import sleep_until
 from kestrel.bench.processes import run_loop
 from kestrel.bench.usage import REPLAY, CpuMeter
@@ -35,20 +40,23 @@ from kestrel.bench.usage import REPLAY, CpuMeter
 STAGES = {
     # The floor in ns on EPYC family 26 (journal/instruments.md), the paths in a node, and the kinds of other processes.
     "Reading and answering requests": (400, "http/ ingest/", "relay"),
-    "Decoding and packing": (170, "counting/decode counting/batches", ""),
-    "Log protocol, RPC, event loop": (150, "log/ net/ partition/", ""),
+    "Decoding and packing": (170, "counting/decode", ""),
+    "Messages between nodes": (140, "net/", ""),
+    "Log protocol and event loop": (10, "log/ partition/", ""),
     "Log writer": (95, "storage/wal", ""),
-    "Two folds": (200, "fastpath/ counting/", ""),
+    "Live folds": (200, "fastpath/ counting/", ""),
     "Steps": (300, "", "step"),
     "Files, and replays' bookkeeping": (70, "files/ slowpath/ epochs/ timeline/ storage/ archive/ workers/ audit/", ""),
-    "Streams and polls": (310, "fastpath/feed serving/publish", "serving"),
+    "Streams and polls": (310, "fastpath/feed serving/publish http/relay", "serving"),
     "Queries": (50, "serving/", "read"),
     "Control plane and timers": (20, "control/ cluster/ meta/ node/ gateway/ billing/ configure/", "supervisor"),
     "Other workers": (50, "", ""),
 }
-LOOP, FILES, OTHER_WORKERS = "Log protocol, RPC, event loop", "Files, and replays' bookkeeping", "Other workers"
+LOOP, FILES, OTHER_WORKERS = "Log protocol and event loop", "Files, and replays' bookkeeping", "Other workers"
 BY_PATH = sorted(((path, stage) for stage, row in STAGES.items() for path in row[1].split()), reverse=True)
 """Reversed, so that a file comes before its package."""
+HELPERS = "http/tls", "http/sockets", "counting/batches"
+"""Their time is their callers'."""
 BY_KIND = {row[2]: stage for stage, row in STAGES.items()}
 CALLS_S = 4
 """Counting calls slows the nodes, so it follows the measured time."""
@@ -56,6 +64,7 @@ CALLS_S = 4
 
 def stage_of(frames: list[str], otherwise: str = LOOP) -> str:
     """Each frame begins with its path in the package. The innermost comes first."""
+    frames = [frame for frame in frames if not frame.startswith(HELPERS)]
     return next((stage for frame in frames for path, stage in BY_PATH if frame.startswith(path)), otherwise)
 
 
@@ -80,13 +89,15 @@ def socket_counts(ports: list[int], fields: str) -> Counter[str]:
     return Counter({" ".join(ln.split()[2:4]): sum(map(int, re.findall(rf" (?:{fields}):(\d+)", ln))) for ln in lines})
 
 
-def counters(running: Rig, processes: list[psutil.Process]) -> dict[str, Counter]:
-    ports = [urlsplit(url).port for url in running.cluster.access().gateways]
-    peers, written = [port + 1 for port in ports], 0
+def counters(urls: Sequence[str], processes: list[psutil.Process]) -> dict[str, Counter]:
+    ports = [urlsplit(url).port for url in urls]
+    peers, written, faults = [port + 1 for port in ports], 0, Counter[int]()
     for process in processes:
-        with suppress(psutil.Error):
+        with suppress(psutil.Error, OSError):
             written += process.io_counters().write_bytes  # This includes the children that it has waited for.
+            faults[process.pid] = int(Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[7])
     return {
+        "page faults": faults,
         "wake-ups": wake_ups(processes),
         "messages between nodes (TCP segments with data)": socket_counts(peers, "data_segs_in|data_segs_out"),
         "packets between nodes": socket_counts(peers, "segs_in|segs_out"),
@@ -110,20 +121,20 @@ class Ledger:
         self.functions: Counter[str] = Counter()
         self.counts: dict[str, float] = {}
 
-    async def measure(self, running: Rig, start: float, seconds: int, folder: Path) -> None:
+    async def measure(self, roots: list[int], urls: Sequence[str], start: float, seconds: int, folder: Path) -> None:
         await sleep_until(start)
-        meter = CpuMeter([running.cluster.pid])
+        meter = CpuMeter(roots)
         live = {process: kind for process, kind in meter.kinds.items() if kind in ("node", "serving")}
         pids = ",".join(str(process.pid) for process, kind in meter.kinds.items() if kind != REPLAY)
         perf = f"perf stat -x, -e raw_syscalls:sys_enter -o {folder}/perf -p {pids} sleep {seconds}"
         with subprocess.Popen(shlex.split(perf)):
             tell(list(live), 1)
-            threads, counted = thread_seconds(list(live)), counters(running, list(meter.kinds))
+            threads, counted = thread_seconds(list(live)), counters(urls, list(meter.kinds))
             while time.time() < start + seconds:
                 await sleep_until(min(start + seconds, time.time() + 0.5))
                 meter.sample()
             threads = thread_seconds(list(live)) - threads
-            for name, after in counters(running, list(meter.kinds)).items():
+            for name, after in counters(urls, list(meter.kinds)).items():
                 self.counts[name] = (after - counted[name]).total() / seconds
         self.counts["system calls"] = int(re.search(r"^(\d+),", (folder / "perf").read_text(), re.M)[1]) / seconds
         for step, wait_s in (2, CALLS_S), (3, 2):
@@ -161,18 +172,26 @@ class Ledger:
             print(f"{name:50}{1e9 * cores / events_per_s:12,.0f}{floor:10,}")
 
 
-async def run(args: argparse.Namespace) -> None:
-    ledger = Ledger()
-    with tempfile.TemporaryDirectory() as folder:
-        os.environ.update(PYTHONPATH=str(Path(__file__).with_name("sampled")), KESTREL_SAMPLES_DIR=folder)
-        async with rig(args, args.nodes) as running:
-            start = math.ceil(rigs.soon(20) / 60) * 60  # Every run then sees the same closings and cutovers.
-            flags = f"--warm-up 10s --history 1e6 --duration {args.seconds + CALLS_S + 4}s {args.flags}"
-            figures, _ = await asyncio.gather(
-                running.bench(flags, start), ledger.measure(running, start, args.seconds, Path(folder))
-            )
-    print(describe(figures))
-    ledger.print(figures["saved_per_s"], args.functions)
+async def standard_load(args: argparse.Namespace, ledger: Ledger, folder: Path) -> dict:
+    async with rig(args, args.nodes) as running:
+        start = math.ceil(rigs.soon(20) / 60) * 60  # Every run then sees the same closings and cutovers.
+        flags = f"--warm-up 10s --history 1e6 --duration {args.seconds + CALLS_S + 4}s {args.flags}"
+        measuring = ledger.measure(
+            [running.cluster.pid], running.cluster.access().gateways, start, args.seconds, folder
+        )
+        figures, _ = await asyncio.gather(running.bench(flags, start), measuring)
+    return figures
+
+
+def capacity_load(args: argparse.Namespace, ledger: Ledger, folder: Path) -> dict:
+    checkout = Path(args.kestrel).parents[2]
+    cluster = argparse.Namespace(tls=True, checkout=checkout, cores=3, apart=False, port=args.port)
+    with capacity.three_nodes(cluster) as nodes, ThreadPoolExecutor() as pool:
+        start = capacity.next_start()
+        flags = f"--start-at {start * 1000} --duration {args.seconds + CALLS_S + 4}s {args.flags}"
+        load = pool.submit(capacity.bench, nodes, args.capacity, args.shape, shlex.split(flags))
+        run_loop(ledger.measure(nodes.pids, nodes.urls, start, args.seconds, folder))
+        return json.loads(load.result().stdout)
 
 
 def main() -> None:
@@ -181,8 +200,16 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--flags", default="", help="for `kestrel bench`")
     parser.add_argument("--functions", type=int, default=0, help="also list this many of the dearest")
+    parser.add_argument("--capacity", type=int, metavar="RATE", help="events a second, for three nodes on three cores")
+    parser.add_argument("--shape", choices=capacity.SHAPES, default="standard", help="with --capacity")
     rigs.add_flags(parser)
-    run_loop(run(parser.parse_args()))
+    args, ledger = parser.parse_args(), Ledger()
+    with tempfile.TemporaryDirectory() as folder:
+        os.environ.update(PYTHONPATH=str(Path(__file__).with_name("sampled")), KESTREL_SAMPLES_DIR=folder)
+        job = args, ledger, Path(folder)
+        figures = capacity_load(*job) if args.capacity else run_loop(standard_load(*job))
+    print(describe(figures))
+    ledger.print(figures["saved_per_s"], args.functions)
 
 
 if __name__ == "__main__":

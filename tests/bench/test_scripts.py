@@ -9,11 +9,12 @@ from kestrel.errors import KestrelError
 @pytest.mark.parametrize(
     ("paths", "stage"),
     [
-        (["cli/node"], "Log protocol, RPC, event loop"),
+        (["cli/node"], "Log protocol and event loop"),
         (["http/server", "counting/decode"], "Decoding and packing"),
-        (["partition/shard", "fastpath/state", "counting/fold"], "Two folds"),
+        (["partition/shard", "fastpath/state", "counting/fold"], "Live folds"),
         (["partition/shard", "fastpath/feed"], "Streams and polls"),
         (["storage/wal/writer"], "Log writer"),
+        (["partition/replication", "net/encryption", "http/tls"], "Messages between nodes"),
     ],
 )
 def test_a_sample_belongs_to_its_innermost_package(paths, stage):
