@@ -1,6 +1,7 @@
 """Leading one term: replicate, commit at two synced copies, confirm reads, and follow the plan."""
 
 from collections.abc import Callable
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 
 NEVER = float("-inf")
 ALWAYS = float("inf")
+_SYNCED, _ROUND, _HEARD = map(attrgetter, ("synced", "round", "heard"))
 
 
 class Leader:
@@ -66,7 +68,7 @@ class Leader:
         return bool(up) and all(peer.fitness is Fitness.FULL for peer in up)
 
     def undisputed(self, now: Now) -> bool:
-        heard = self._second(self.replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
+        heard = self._second(self.replica.route, ALWAYS, _HEARD, NEVER)
         steady = not self.stalled and not self.handing_over and self.fenced_since is None
         return steady and now.monotonic - heard < timing.AGREE_SILENCE
 
@@ -129,8 +131,8 @@ class Leader:
 
     def poll(self, now: Now) -> None:
         replica = self.replica
-        replica.commit = max(replica.commit, int(self._quorum(self.log.synced, lambda peer: peer.synced, 0)))
-        self.confirmed = max(self.confirmed, self._quorum(ALWAYS, lambda peer: peer.round, NEVER))
+        replica.commit = max(replica.commit, int(self._quorum(self.log.synced, _SYNCED, 0)))
+        self.confirmed = max(self.confirmed, self._quorum(ALWAYS, _ROUND, NEVER))
         every_s = timing.HEARTBEAT if replica.pacing.suffering_since == ALWAYS else timing.HEARTBEAT / 4
         if now.monotonic - self._reviewed >= every_s or replica.fitness is not self._reviewed_as:
             self._review(now)
@@ -192,7 +194,7 @@ class Leader:
         self._reviewed, self._reviewed_as = now.monotonic, replica.fitness
         self.peers = {node: self.peers.get(node) or Peer(node) for node in replica.others()}
         self.clocks(now)  # So that heartbeats carry a warning of a step before a newcomer is promoted.
-        heard = self._second(replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
+        heard = self._second(replica.route, ALWAYS, _HEARD, NEVER)
         self.stalled = now.monotonic - max(heard, self._began) > timing.STALL
         up = {node: peer for node, peer in self.peers.items() if now.monotonic - peer.heard <= timing.STALL}
         current = [peer for peer in up.values() if peer.synced >= self._recent_commit and not peer.marked]
@@ -256,7 +258,7 @@ class Leader:
             voters = list(replica.route.voters)
             voters[index] = Voter(peer.node, peer.incarnation, peer.synced)
             route = replace(replica.route, voters=tuple(voters), change=replica.route.change + 1)
-            if self._second(route, self.log.synced, lambda peer: peer.synced, 0) >= replica.commit:
+            if self._second(route, self.log.synced, _SYNCED, 0) >= replica.commit:
                 return route
         return None
 

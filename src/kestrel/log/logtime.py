@@ -6,6 +6,7 @@ such a jump looks like downtime. So log time crosses a long gap only as far as c
 
 from collections.abc import Iterable
 from enum import StrEnum
+from operator import attrgetter, itemgetter
 from typing import NamedTuple, Protocol
 
 from kestrel.log.timing import Now
@@ -31,6 +32,7 @@ SENDERS_HEEDED_S = 3600.0
 """A sender's clock can be wrong too, so senders hold a partition up no longer than this."""
 HEARSAY_S = 5.0
 """For how long a report of other partitions' senders counts."""
+_ANSWERED, _SAMPLE = attrgetter("answered"), itemgetter(0)
 
 
 class Doubt(StrEnum):
@@ -130,12 +132,14 @@ class Dating(NamedTuple):
 
 def read_clocks(now: Now, samples: Iterable[Sample]) -> Reading:
     """Bounds on the true time that hold while at most one of the clocks is wrong."""
-    newest = sorted(samples, key=lambda sample: -sample.answered)[:2]
-    usable = [sample for sample in newest if _is_recent(sample, now)] or newest[:1]
-    if not usable:
+    if not (usable := sorted(samples, key=_ANSWERED, reverse=True)[:2]):
         return Reading(0, 2**53)
-    lows = sorted([now.wall_ms, *(sample.low(now) for sample in usable)])
-    highs = sorted([now.wall_ms, *(sample.high(now) for sample in usable)])
+    lows, highs = [now.wall_ms], [now.wall_ms]
+    for sample in usable if _is_recent(usable[-1], now) else usable[:1]:
+        lows.append(sample.low(now))
+        highs.append(sample.high(now))
+    lows.sort()
+    highs.sort()
     if len(lows) == 3 and min(lows[1] - lows[0], lows[2] - lows[1]) > AGREEMENT_MS:
         return Reading(lows[1], highs[2])
     return Reading(lows[-2], highs[1])
@@ -236,10 +240,11 @@ class Watch:
 
     def face(self, now: Now, log_time: int) -> Face:
         """A step is forgiven as fast as time passes, so waiting never costs more than following it wrongly would."""
-        elapsed, self._seen = min(max(0.0, now.uptime - self._seen), 2 * BELIEVED_S), now.uptime
+        uptime = now.uptime
+        elapsed, self._seen = min(max(0.0, uptime - self._seen), 2 * BELIEVED_S), uptime
         if self._probation is not None:
             self._probation += elapsed
-        stepped = now.wall_ms - now.uptime * 1000 - self._booted_ms
+        stepped = now.wall_ms - uptime * 1000 - self._booted_ms
         behind = log_time - (now.wall_ms - stepped)
         is_set_right = behind > LEAP_MS or (behind > AGREEMENT_MS and now.wall_ms - log_time <= LEAP_MS)
         if stepped > STEP_MS and is_set_right:
@@ -264,7 +269,7 @@ class Watch:
             self._store_booted_ms = time_ms - now.uptime * 1000
 
     def date(self, now: Now, log_time: int, peers: list[tuple[Sample, Face]]) -> Dating:
-        own, reading = self.face(now, log_time), read_clocks(now, (sample for sample, _ in peers))
+        own, reading = self.face(now, log_time), read_clocks(now, map(_SAMPLE, peers))
         doubt, self.warning_ms = None, 0
         if not log_time and reading.latest - reading.earliest > LEAP_MS:
             # A first time from one slow clock would make the right ones look like a leap.

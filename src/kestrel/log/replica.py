@@ -69,7 +69,7 @@ class Replica:
         self.incarnation = incarnation
         self.log = log
         self.machine_of = machine_of
-        self.route = route
+        self._follow(route)
         self.plan = Plan(route.partition, route.nodes)
         self.commit = log.base
         self.watch = Watch(now)
@@ -159,7 +159,7 @@ class Replica:
 
         If that was in a later term, the metadata store has gone back, and no log of the route's term is whole.
         """
-        if self._commits.term < self.route.term or not self._voting_run():
+        if self._commits.term < self.route.term or not self._voting_run:
             return 0
         return self._commits.synced if self._commits.term == self.route.term else _BEYOND_ANY_LOG
 
@@ -222,9 +222,10 @@ class Replica:
             return
         if min(self._commits.term, route.term) > max(self.route.term, self.log.term):
             # That term's number may now be used again, for other records.
-            self._remember_commit(self.route.term, self._commits.synced if self._voting_run() else 0)
+            self._remember_commit(self.route.term, self._commits.synced if self._voting_run else 0)
         old, candidate = self.route, self.candidate
-        self.route, self.candidate = route, None
+        self._follow(route)
+        self.candidate = None
         if self.voting:
             self.log.clear_torn()
         if route.term == old.term:
@@ -296,7 +297,7 @@ class Replica:
         self._note_commit()
         if self.candidate and (obstacle := self.candidate.obstacle(now)):
             self.stuck = Stuck(now.monotonic, obstacle, self.candidate.waiting(), self.candidate.unanswered())
-        elif now.monotonic - self.stuck.at > 2 * timing.STALL:
+        elif self.stuck.obstacle and now.monotonic - self.stuck.at > 2 * timing.STALL:
             self.stuck = Stuck()
 
     def end(self) -> None:
@@ -341,7 +342,7 @@ class Replica:
         """Only `poll` acknowledges, or counts this disk towards a commit, and it comes here first."""
         if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
             self._noted = reached
-            self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run())
+            self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run)
 
     def _note_commit(self) -> None:
         noted = self._commits
@@ -354,19 +355,22 @@ class Replica:
 
     def _remember_commit(self, term: int, position: int) -> None:
         self._commits = Progress(COMMITS, term, position)
-        mark = _mark_of(self.route) if term == self.route.term else 0
-        run = self._voting_run()
+        mark = self._mark if term == self.route.term else 0
+        run = self._voting_run
         voted = _VOTED if run and term == self.route.term else 0
         self._voted_until = (term, position) if voted else (0, 0)
         self.log.remember(Progress(COMMITS, voted + mark * _TERMS + term, position), keep=run)
 
-    def _voting_run(self) -> str:
+    def _follow(self, route: Route) -> None:
+        self.route, self._mark = route, _mark_of(route)
+        self._voting_run = next(
+            (before_recovery(each.incarnation) for each in route.voters if each.node == self.node), ""
+        )
         """The incarnation that the route names on this node, if any."""
-        return next((before_recovery(voter.incarnation) for voter in self.route.voters if voter.node == self.node), "")
 
     def _acknowledged_earlier(self) -> int | None:
         """How far the earlier run that the route names acknowledged this term's log, if the machine remembers."""
-        progress = self._earlier_runs.get(self._voting_run())
+        progress = self._earlier_runs.get(self._voting_run)
         if progress is None or progress.term > self.route.term:
             return None
         return progress.synced if progress.term == self.route.term else 0

@@ -1,5 +1,6 @@
 """Who holds a partition, and how far its log has come. These records live in the metadata store."""
 
+from operator import attrgetter
 from typing import Annotated
 
 from msgspec import Struct, field
@@ -7,6 +8,7 @@ from msgspec import Struct, field
 from kestrel import levels
 
 COPIES = 3
+_NODE = attrgetter("node")
 
 
 class Voter(Struct, frozen=True):
@@ -68,7 +70,7 @@ class Route(Struct, frozen=True):
 
     @property
     def nodes(self) -> tuple[str, ...]:
-        return tuple(voter.node for voter in self.voters)
+        return tuple(map(_NODE, self.voters))
 
 
 class Witness(Struct, frozen=True):

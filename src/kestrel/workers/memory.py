@@ -10,13 +10,13 @@ from pathlib import Path
 import psutil
 import pyarrow as pa
 
-from kestrel import huge_pages
-
 KEPT_BYTES = 512 * 1024 * 1024
 BUFFER_BYTES = 32 * 1024 * 1024
 """A node maps a larger buffer by itself. glibc allows no higher threshold."""
 RELEASE_EVERY_S = 30.0
 _STEADY_GROWTH = 9 / 8
+_BUSY = 0.15
+"""Of a core."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
@@ -67,6 +67,6 @@ async def release_now_and_then() -> None:
         used_s = time.process_time()
         await asyncio.sleep(RELEASE_EVERY_S)
         least = min(least, size := heap_bytes(os.getpid()))
-        if size > _STEADY_GROWTH * least or time.process_time() < used_s + huge_pages.BUSY * RELEASE_EVERY_S:
+        if size > _STEADY_GROWTH * least or time.process_time() < used_s + _BUSY * RELEASE_EVERY_S:
             await asyncio.to_thread(release_freed_memory)
             least = size
