@@ -24,6 +24,7 @@ import psutil
 
 from kestrel.bench.cluster import LocalCluster, local_cluster
 from kestrel.bench.events import advertiser_name, campaign_name, tag_of
+from kestrel.bench.tls import CA_VARIABLE, certify_loopback, client_context
 from kestrel.client import AsyncClient
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import now_ms, parse_time
@@ -59,7 +60,8 @@ async def set_rates(client: AsyncClient, options: argparse.Namespace) -> None:
 
 
 async def follow(gateway: str, token: str, heard: list[tuple[int, float]] | None) -> None:
-    reader, writer = await asyncio.open_connection(urlsplit(gateway).hostname, urlsplit(gateway).port, limit=2**24)
+    url = urlsplit(gateway)
+    reader, writer = await asyncio.open_connection(url.hostname, url.port, limit=2**24, ssl=client_context())
     writer.write(f"GET /v1/spend/stream HTTP/1.1\r\nHost: kestrel\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
     try:
         while True:
@@ -107,14 +109,14 @@ async def issue(client: AsyncClient, cluster: LocalCluster, advertisers: int) ->
 async def run(cluster: LocalCluster, options: argparse.Namespace, flags: list[str]) -> dict[str, object]:
     gateways, token = cluster.access().gateways, cluster.description()["admin_token"]
     heard, sent, found = list[tuple[int, float]](), dict[int, float](), dict[str, object]()
-    async with AsyncClient(list(gateways), token) as client:
+    async with AsyncClient(list(gateways), token, ca_file=os.environ[CA_VARIABLE]) as client:
         await set_rates(client, options)
         servers = range(0 if options.without else options.servers)
         readers = [
             asyncio.create_task(follow(gateways[n // 10 % len(gateways)], token, None if n % 10 else heard))
             for n in servers
         ]
-        flags = [*flags, "--url", ",".join(gateways), "--pid", str(cluster.pid), "--start-at", "now", "--json"]
+        flags = [*flags, "--url", ",".join(gateways), "--pid", str(cluster.pid), "--start-at", "now", "--json", "--tls"]
         flags += "--seed", str(SEED), "--advertisers", str(options.advertisers), "--duration", str(options.seconds)
         command, environment = (sys.executable, "-m", "kestrel", "bench", *flags), os.environ | {"KESTREL_TOKEN": token}
         bench = await asyncio.create_subprocess_exec(*command, stdout=PIPE, stderr=PIPE, env=environment)
@@ -145,13 +147,14 @@ async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--without", action="store_true", help="the control: rates, but no budgets and no stream")
     parser.add_argument("--invoices", action="store_true")
-    for name, default in ("advertisers", 12_000), ("servers", 3000), ("nodes", 6), ("seconds", 45), ("port", 13500):
+    for name, default in ("advertisers", 12_000), ("servers", 3000), ("nodes", 6), ("seconds", 60), ("port", 13500):
         parser.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
     options, flags = parser.parse_known_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     up = ["--nodes", str(options.nodes), "--port", str(options.port), "--lateness", "10s", "--ahead", "5s"]
     with tempfile.TemporaryDirectory() as folder:
-        async with local_cluster(Path(folder), [*up, "--retention", "100d"]) as cluster:
+        up += "--retention", "100d", *certify_loopback(Path(folder))
+        async with local_cluster(Path(folder), up) as cluster:
             print(json.dumps(await run(cluster, options, flags)))
 
 

@@ -5,7 +5,7 @@ import json
 
 import pyarrow.parquet as pq
 
-from kestrel.billing.spend.leader import snapshot_of
+from kestrel.billing.spend.looks import snapshot_of
 from kestrel.settings import Settings
 from kestrel.timeline.timeline import Timeline
 from tests.backup import story

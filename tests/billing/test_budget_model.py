@@ -9,7 +9,6 @@ from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from kestrel.billing import filing, standing, verifying
 from kestrel.billing.balances import History
@@ -18,10 +17,11 @@ from kestrel.billing.drafting import Pricing, book_edits
 from kestrel.billing.estimates import Served, Unfinished, price_preview
 from kestrel.billing.money import Rates
 from kestrel.billing.spend import sheet
-from kestrel.billing.spend.leader import copy_live, snapshot_of
+from kestrel.billing.spend.looks import Look, Sent
 from kestrel.billing.spend.messages import FRESHNESS, ReadSpend, ReadStates, State
 from kestrel.billing.tariff import read_tariff
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.serving.render import Watermark
 from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.replay import count_range
@@ -197,25 +197,33 @@ class Pacer:
     """Plays the leader, and an ad server on the stream."""
 
     def __init__(self, world: World) -> None:
-        self.world, self.closed, self._version, self._position = world, {}, None, 0
+        self.world, self.copied = world, 0
+        self.lose_the_sheet()
 
     def lose_the_sheet(self) -> None:
-        self.closed, self._version, self._position = {}, None, 0
+        self.closed, self._seen, self._sent = {}, None, None
+
+    def _update(self, request: ReadSpend | ReadStates) -> sheet.Written:
+        timeline = self.world.timeline
+        look = Look(self.world.state, self.world.fold, self._sent, timeline.time // MINUTE_MS)
+        list(look.copy(for_stream=isinstance(request, ReadStates)))
+        self.copied += sum(len(each.advertisers) for each in look.snapshot.live)
+        written = sheet.write_spend(self.world.store, request, look.snapshot)
+        if written.allowances:
+            look.unsent.allow(written.allowances)
+        mark = Watermark(timeline.position, timeline.time, timeline.exact_until, 0, 0)
+        self._sent = Sent(0, mark, timeline.position, 0, look.setting, look.unsent, written.version)
+        return written
 
     def look(self) -> None:
-        timeline, fold = self.world.timeline, self.world.fold
-        changed = self.world.state.feed.folded(self._position, timeline, fold, END_OF_TIME, None)
-        live = list(copy_live(fold, changed if self._version else None))
-        snapshot = snapshot_of(timeline, timeline.time // MINUTE_MS, live, self._version, self._position)
-        snapshot = replace(snapshot, live_from=END_OF_TIME) if changed is None else snapshot
-        written = sheet.write_spend(self.world.store, ReadStates(0, self._version), snapshot)
-        self._version, self._position = written.version, timeline.position
+        written = self._update(ReadStates(0, self._seen))
+        self._seen = written.version
         for each in msgspec.msgpack.decode(b"".join(written.advertisers), type=list[State]):
             self.closed[each.advertiser, each.campaign or ""] = each.state
         self.closed = {key: state for key, state in self.closed.items() if state != "open"}
 
     def spend(self) -> dict:
-        written = sheet.write_spend(self.world.store, ReadSpend(0, None, None), self._version)
+        written = self._update(ReadSpend(0, None, None))
         listed = json.loads(b"[%b]" % b"".join(written.advertisers).replace(FRESHNESS, b'"stale":false'))
         owners = ((each["advertiser"], *own) for each in listed for own in [("", each), *each["campaigns"].items()])
         return {(name, owner): own for name, owner, own in owners if "state" in own}
@@ -274,6 +282,94 @@ def test_the_stream_spend_and_the_report_follow_the_rule(tmp_path: Path, seed: i
                     due = {kind: round(left and max(left, CENT), 2) for kind, left in lefts[owner].items()}
                     assert {kind: Fraction(each["left"]) for kind, each in own["budgets"].items()} == due
     assert spent > 10
+
+
+def clicks(world: World, campaign: str, minute: int, count: int = 1, advertiser: str = "a1") -> None:
+    click = {"type": "click", "advertiser": advertiser, "campaign": campaign, "time": minute * MINUTE_MS}
+    world.accept([click | {"id": f"{world.random.random()}", "publisher": "p1"} for _ in range(count)])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_counts_that_the_leader_has_not_copied_never_hide_a_state(tmp_path: Path, seed: int) -> None:
+    """Many looks fall in each minute, so most of them copy only what may have spent a budget."""
+    world = World(tmp_path, seed)
+    truth, draw, pacer, changes = Truth(world), world.random, Pacer(world), 0
+    client = Client(world, "a1", ZONES[seed % 2], cpc="0.15")
+    for turn in range(120):
+        now, before = world.now // MINUTE_MS, pacer.closed.copy()
+        clicks(world, draw.choice(OWNERS[1:]), now - (draw.random() < 0.3), draw.randint(1, 3))
+        for owner in OWNERS if turn % 12 == 0 else ():
+            billed = Model(client, truth, now + 1).between(owner, client.opened, now + 1)
+            for kind in "day", "total":
+                limit = max(0, float(billed + draw.randint(-1, 15) * 20 * CENT))
+                client.budget(owner, kind, f"{limit:.2f}", now - draw.randrange(3))
+        if draw.random() < 0.1:
+            draw.choice((world.tick, world.step, pacer.spend))()
+        pacer.look()
+        now = world.now // MINUTE_MS
+        model = Model(client, truth, now + 1)
+        lefts = {owner: model.left(owner, now).values() for owner in OWNERS}
+        assert pacer.closed == {("a1", owner): "spent" for owner, left in lefts.items() if 0 in left}
+        changes += pacer.closed != before
+    assert changes >= 2
+    assert pacer.copied < 100
+
+
+def test_an_advertiser_is_copied_only_when_it_may_have_spent_a_budget_or_spend_is_read(tmp_path: Path) -> None:
+    world = World(tmp_path, 0)
+    client, pacer, now = Client(world, "a1", "UTC", cpc="1"), Pacer(world), world.now // MINUTE_MS
+    Client(world, "a2", "UTC")
+    client.budget("c1", "total", "10", now)
+    clicks(world, "c2", now)
+    pacer.look()
+    pacer.copied = 0
+    for click in range(1, 16):
+        clicks(world, "c1", now)
+        clicks(world, "c1", now, advertiser="a2")
+        pacer.look()
+        # The first look after a whole copy counts the minute's earlier click again, and so copies one click early.
+        assert (pacer.copied, len(pacer.closed)) == ((click >= 9) + (click >= 10), click >= 10)
+    assert pacer.spend()["a1", "c1"]["clicks"] == 15
+
+
+@pytest.mark.parametrize("change", ["amendment", "dated budget"])
+def test_counts_that_were_not_copied_count_when_less_is_left_for_another_reason(tmp_path: Path, change: str) -> None:
+    world = World(tmp_path, 0)
+    client, pacer, now = Client(world, "a1", "UTC", cpc="1"), Pacer(world), world.now // MINUTE_MS
+    client.budget("c1", "total", "10", START - HISTORY)
+    client.budget("c1", "total", "5", now + 1)
+    for count in 1, 5:
+        clicks(world, "c1", now, count)
+        pacer.look()
+    assert (pacer.copied, pacer.closed) == (1, {})
+    if change == "amendment":
+        clicks(world, "c1", START - 10, 4)
+        world.step()
+    else:
+        world.now = (now + 1) * MINUTE_MS
+        clicks(world, "c1", now, advertiser="a2")
+    pacer.look()
+    assert pacer.closed == {("a1", "c1"): "spent"}
+
+
+@pytest.mark.parametrize("is_amendment", [False, True])
+def test_an_earlier_event_that_lowers_a_later_bill_opens_a_budget_again(tmp_path: Path, is_amendment: bool) -> None:
+    """Bug 1680. The earlier click takes the campaign's budget, so the later one takes none of the advertiser's."""
+    world = World(tmp_path, 0)
+    client, pacer, now = Client(world, "a1", "UTC", cpc="1"), Pacer(world), world.now // MINUTE_MS
+    client.budget("c1", "total", "1", START - HISTORY)
+    client.budget("", "total", "1", now)
+    clicks(world, "c1", now)
+    if is_amendment:
+        world.settle()
+    for _ in range(2):
+        pacer.look()
+    assert pacer.closed == {("a1", "c1"): "spent", ("a1", ""): "spent"}
+    clicks(world, "c1", now - 1)
+    if is_amendment:
+        world.settle()
+    pacer.look()
+    assert pacer.closed == {("a1", "c1"): "spent"}
 
 
 def test_a_late_event_from_before_yesterday_spends_a_total_budget_on_the_stream(tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ import pytest
 from kestrel.billing.books import View
 from kestrel.billing.money import CampaignRates, Rates
 from kestrel.billing.spend import sheet
-from kestrel.billing.spend.leader import copy_live, snapshot_of
+from kestrel.billing.spend.looks import copy_live, snapshot_of
 from kestrel.billing.spend.messages import FRESHNESS, Place, ReadSpend
 from kestrel.billing.tariff import read_tariff
 from kestrel.counting.decode import partition_of

@@ -23,7 +23,7 @@ from kestrel.billing.drafting import Drafting, Pricing, book_invoice, book_rates
 from kestrel.billing.estimates import price_preview
 from kestrel.billing.filing import file_books, plan_filing, release_blocks
 from kestrel.billing.late import NeedsArchives
-from kestrel.billing.spend.leader import copy_live, snapshot_of
+from kestrel.billing.spend.looks import copy_live, snapshot_of
 from kestrel.billing.spend.messages import Place, ReadSpend
 from kestrel.billing.spend.sheet import Sheet
 from kestrel.billing.stored import encode

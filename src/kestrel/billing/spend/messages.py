@@ -1,6 +1,10 @@
 """What a gateway, a leader and its worker say to each other about spend."""
 
+from typing import NamedTuple
+
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from kestrel import levels
 from kestrel.billing.balances import History
@@ -100,8 +104,24 @@ class Live(Struct, frozen=True):
     space: Space = CAMPAIGNS
 
 
+class Allowances(NamedTuple):
+    """For each advertiser with budgets: which further events can't change the state of any of them."""
+
+    added: list[str]
+    """The advertisers that follow those of the sheet's earlier updates."""
+    prices: NDArray[np.float64]
+    """The highest, of an impression and of a click."""
+    amount: NDArray[np.float64]
+    """The events must cost less than this at those prices."""
+    since: NDArray[np.int64]
+    """They must lie in this minute or a later one."""
+
+
 class Snapshot(Struct, frozen=True):
-    """It holds only the books and the provisional counts that may have changed since the snapshot before."""
+    """It holds only the books and the provisional counts that may have changed since the snapshot before.
+
+    One for the stream may leave out the counts that are within their `Allowances`.
+    """
 
     follows: tuple[int, int] | None
     """The sheet and its update that the snapshot before gave."""

@@ -1,11 +1,13 @@
 """What is left of one partition's budgets. It is part of a sheet, and works from the sheet's entries.
 
 Putting every advertiser through the rule at each update would take a core. So arrays add up the most that new events
-can have cost, and an advertiser goes through the rule only when that reaches what was left.
+can have cost, and an advertiser goes through the rule only when that reaches what was left. The leader does the same
+more coarsely, in `unsent.py`.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -21,8 +23,8 @@ from kestrel.billing.balances import Costs, History
 from kestrel.billing.books import View
 from kestrel.billing.budgets import Plan, has_budgets, read_plan
 from kestrel.billing.caps import OWN, ZERO, Balances, day_of
-from kestrel.billing.spend.campaigns import Campaigns, Entries
-from kestrel.billing.spend.messages import Snapshot, State
+from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
+from kestrel.billing.spend.messages import Allowances, Snapshot, State
 from kestrel.billing.spend.prices import Account, Lines, PriceList, add_lines, part_at
 from kestrel.billing.tariff import read_tariff
 from kestrel.counting.schedule import number_ranges
@@ -61,6 +63,10 @@ class Meter:
         """By advertiser, the highest price of an impression and of a click. Infinite if it prices types."""
         self._room, self._own_room = np.zeros(0), np.zeros(0)
         """By campaign and by advertiser: at least so much is left. Infinite without a budget, or once it is spent."""
+        self._since: Numbers = np.zeros(0, np.int64)
+        """By advertiser. An event before this minute can lower later bills, and so open a budget that is spent."""
+        self._allowed = self._since
+        """The advertisers of the last `allowances`."""
         self._undescribed: Mask = np.zeros(0, np.bool_)
         self._members, self._own_members = dict[int, str](), dict[int, str]()
         self._states: dict[tuple[str, str], tuple[str, int]] = {}
@@ -152,6 +158,10 @@ class Meter:
         self._own_room -= np.bincount(owners, most, sizes[1])
         is_unbounded = (added < 0).any(axis=0) | np.isinf(self._dearest[0].take(owners))
         due[owners[is_unbounded | (self._room.take(changed) <= 0)]] = True
+        if (is_earlier := changes.minute < self._since.take(owner.take(changes.campaign))).any():
+            earlier = changes.where(is_earlier)
+            for counts in earlier.impressions, earlier.clicks:
+                due[owner.take(np.flatnonzero(np.bincount(earlier.campaign, counts)))] = True
         self._undescribed[owners] = True
         self._undescribed |= due
         self._evaluate(due | (self._own_room <= 0), live, describes=False)
@@ -163,13 +173,12 @@ class Meter:
     def _extend(self) -> Mask:
         """Makes room for new campaigns and advertisers. Returns which advertisers were opened."""
         campaigns, advertisers = len(self._campaigns), len(self._campaigns.advertisers)
-        self._room = np.pad(self._room, (0, campaigns - len(self._room)), constant_values=np.inf)
-        more = advertisers - len(self._own_room)
-        self._own_room = np.pad(self._own_room, (0, more), constant_values=np.inf)
-        self._dearest, self._undescribed = (
-            np.pad(self._dearest, ((0, 0), (0, more))),
-            np.pad(self._undescribed, (0, more)),
-        )
+        if more := campaigns - len(self._room):
+            self._room = np.pad(self._room, (0, more), constant_values=np.inf)
+        if more := advertisers - len(self._own_room):
+            self._own_room = np.pad(self._own_room, (0, more), constant_values=np.inf)
+            self._dearest = np.pad(self._dearest, ((0, 0), (0, more)))
+            self._since, self._undescribed = np.pad(self._since, (0, more)), np.pad(self._undescribed, (0, more))
         opened = np.zeros(advertisers, np.bool_)
         for number in self._reopened:
             parts, opened[number] = self._watched[number].account.parts, True
@@ -219,6 +228,21 @@ class Meter:
                 billed = shares[owner].billed if owner in shares else ZERO
                 described = standing.describe(limits, lefts, state, billed, account.digits)
                 members[at] = "," + msgspec.json.encode(described)[1:-1].decode()
+        latest = max(part.start for part in account.parts if part.start <= now)
+        self._since[number] = latest if self._closed[books.advertiser] else 0
+
+    def allowances(self) -> Allowances | None:
+        """Once after each update."""
+        if not self._watched:
+            return None
+        added = [*islice(self._watched, len(self._allowed), None)]
+        self._allowed = numbers = np.append(self._allowed, np.array(added, np.int64))
+        least, prices = self._own_room.copy(), self._dearest.T[numbers]
+        np.minimum.at(least, self._campaigns.owner, self._room)
+        amount, is_unbounded = least[numbers], np.isinf(prices[:, 0])
+        amount[is_unbounded] = prices[is_unbounded] = 0
+        names = [self._watched[number].books.advertiser for number in added]
+        return Allowances(names, prices, amount, self._since[numbers])
 
     def _set_state(self, advertiser: str, owner: str, state: str) -> None:
         if state != self._states.get(key := (advertiser, owner), ("open",))[0]:

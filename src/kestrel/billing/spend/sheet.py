@@ -25,7 +25,7 @@ from kestrel.billing.books import View
 from kestrel.billing.documents import Pieces, in_pieces
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
 from kestrel.billing.spend.exact import read_block
-from kestrel.billing.spend.messages import ReadSpend, ReadStates, Snapshot
+from kestrel.billing.spend.messages import Allowances, ReadSpend, ReadStates, Snapshot
 from kestrel.billing.spend.meter import Meter
 from kestrel.billing.spend.prices import Account, PriceList, add_lines, as_text, open_account
 from kestrel.billing.spend.types import join
@@ -47,6 +47,8 @@ class Written(NamedTuple):
     """The sheet, and its update."""
     advertisers: Pieces
     unknown: list[str]
+    allowances: Allowances | None = None
+    """After an update, if anyone has budgets."""
 
 
 class Sheet:
@@ -66,7 +68,7 @@ class Sheet:
         self._outdated: list[Entries] = []
         self._emptied: set[str] = set()
         self._live: dict[int, Entries] = {}
-        self._meter = Meter(self._campaigns)
+        self.meter = Meter(self._campaigns)
         self._unadded: list[Entries] | None = []
         """The changes that the totals lack. None if they must be added up anew."""
         self._is_repriced, self._added_up, self._due_unreadable = False, 0, self._unreadable
@@ -85,21 +87,21 @@ class Sheet:
         self.updates, self.unpriced = self.updates + 1, snapshot.unpriced
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
-        if self._meter.review(store, snapshot) or repriced:
+        if self.meter.review(store, snapshot) or repriced:
             self._cut_blocks()
         exact = [*self._read_blocks(store, snapshot)]
         changes = Entries.joined([*exact, *self._read_live(snapshot)])
         self._read_vanished(store, snapshot)
         campaigns.extend()
-        blocks = self._blocks.values() if exact or self._meter.needs_blocks else None
-        self._meter.update(self.updates, changes, blocks, self._live.values())
+        blocks = self._blocks.values() if exact or self.meter.needs_blocks else None
+        self.meter.update(self.updates, changes, blocks, self._live.values())
         is_anew = repriced or self._unadded is None or len(self._unadded) >= _MOST_UNADDED
         self._unadded = None if is_anew else [*(self._unadded or ()), changes]
         self._is_repriced, self._due_unreadable = self._is_repriced or repriced, snapshot.unreadable
         if repriced:  # At each midnight, at least.
             active = np.count_nonzero(np.bincount(self._all_entries().campaign))
             named = sum(len(part.campaigns) for each in self._accounts.values() for part in each.parts)
-            self.is_bloated = len(campaigns) > 2 * (int(active) + named + self._meter.campaigns) + SPARE_CAMPAIGNS
+            self.is_bloated = len(campaigns) > 2 * (int(active) + named + self.meter.campaigns) + SPARE_CAMPAIGNS
 
     def _add_up(self) -> None:
         campaigns, repriced = self._campaigns, self._is_repriced
@@ -110,7 +112,7 @@ class Sheet:
         self._unadded, self._is_repriced, self._added_up = [], False, self.updates
         before, self._totals = self._totals, self._prices.totals(self._lines, campaigns)
         own = pa.repeat("", len(campaigns.advertisers))
-        if members := self._meter.members(self._live.values()):
+        if members := self.meter.members(self._live.values()):
             listed, own = self._totals.is_listed | np.asarray(pc.not_equal(members[0], "")), members[1]
             self._totals = self._totals._replace(others=join(self._totals.others, members[0]), is_listed=listed)
 
@@ -130,7 +132,7 @@ class Sheet:
 
     def write(self, request: ReadSpend | ReadStates) -> Written:
         if isinstance(request, ReadStates):
-            states = self._meter.states(request.seen[1] if request.seen and request.seen[0] == self.id else None)
+            states = self.meter.states(request.seen[1] if request.seen and request.seen[0] == self.id else None)
             return Written((self.id, self.updates), in_pieces(msgspec.msgpack.encode([*states])), [])
         if self._added_up != self.updates:
             self._add_up()
@@ -168,7 +170,7 @@ class Sheet:
     def _cut_blocks(self) -> None:
         """Forgets the blocks that an account now cuts in another place."""
         edges = {name: set(self._accounts[self._campaigns.advertisers[name]].edges) for name in self._books}
-        for name, more in self._meter.edges():
+        for name, more in self.meter.edges():
             edges[name].update(more)
         new_cuts = {cut for name, own in edges.items() for cut in own.difference(self._edges.get(name, ()))}
         for block, (start, end) in list(self._blocks):
@@ -298,4 +300,5 @@ def write_spend(store: FileStore, request: ReadSpend | ReadStates, basis: Snapsh
             return None
         sheet.update(store, basis)
     sheet.used, _sheets[request.partition] = now, sheet
-    return sheet.write(request)
+    written = sheet.write(request)
+    return written._replace(allowances=sheet.meter.allowances()) if isinstance(basis, Snapshot) else written
