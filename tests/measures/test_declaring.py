@@ -39,6 +39,8 @@ def test_cheap_impressions_are_billed_in_full_and_a_misnamed_sum_replaces_nothin
         lambda: ok(cluster.post("/v1/invoices", {"advertiser": "cheap", "from": DAY, "to": DAY + MINUTE}))
     )
     assert (invoice["total"], invoice["lines"][0]["types"]["impression"]["sum"]) == ("2.51", "0.0025125")
+    assert ok(cluster.get(path := f"/v1/invoices/{invoice['id']}")) == invoice
+    assert ok(cluster.get(f"{path}?type_amounts=true"))["lines"][0]["type_amounts"] == {"impression": "2.5125"}
 
     refused = cluster.cli("measure", "--sum=impression=cost", "--from=5d", "--yes")
     assert refused.returncode == 1 and "'price'" in refused.stderr and "--new-field" in refused.stderr

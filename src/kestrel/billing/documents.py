@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from decimal import Decimal
 from functools import partial
 from pickle import PickleBuffer
 from typing import Any
@@ -14,6 +15,7 @@ from kestrel import limits
 from kestrel.billing.books import Charge, Credit, Heading, Invoice, Line, View, no_such_invoice, partition_in, period_id
 from kestrel.billing.budgets import read_plan
 from kestrel.billing.credits import read_credits
+from kestrel.billing.money import EXACT, TypePrice, type_cost
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, with_table
 from kestrel.errors import Invalid, NotFound
@@ -93,14 +95,20 @@ def _credit(credit: Credit) -> Json:
     return {"id": credit.id, "amount": credit.amount, "notice": credit.notice}
 
 
-def stored_invoice(store: FileStore, books: View, name: str, shows_author: bool) -> Pieces:
+def stored_invoice(store: FileStore, books: View, name: str, shows_author: bool, type_amounts: bool = False) -> Pieces:
     if (value := books.get(store, name)) is None:
         raise no_such_invoice(name)
-    return invoice(store, books, name, decode(value, Invoice), shows_author)
+    return invoice(store, books, name, decode(value, Invoice), shows_author, type_amounts=type_amounts)
 
 
 def invoice(
-    store: FileStore, books: View, name: str, invoice: Invoice, shows_author: bool, is_dry_run: bool = False
+    store: FileStore,
+    books: View,
+    name: str,
+    invoice: Invoice,
+    shows_author: bool,
+    is_dry_run: bool = False,
+    type_amounts: bool = False,
 ) -> Pieces:
     adjustments: list[Json] = []
     for charge in invoice.adjustments:
@@ -110,7 +118,7 @@ def invoice(
     if invoice.budget_changes and not invoice.only_adjusts:
         plan = read_plan(store, books, read_tariff(store, books)).as_of(invoice.revision, invoice.budget_changes)
         rates = plan.shown(rates, invoice.end - 1)
-    answer = {
+    answer: Json = {
         **_heading(name, invoice),
         "advertiser": books.advertiser,
         "tz": invoice.rates.tz,
@@ -123,6 +131,9 @@ def invoice(
             for start, end, epoch in charge.epochs
         ],
     }
+    for shown, each in zip(answer["lines"], invoice.charge.lines, strict=True) if type_amounts else ():
+        if each.prices:
+            shown["type_amounts"] = {name: _type_amount(each, name, price) for name, price in each.prices.items()}
     if invoice.budget_changes:
         answer["overdelivery"] = [each for charge in (invoice.charge, *invoice.adjustments) for each in _capped(charge)]
     if invoice.credits:
@@ -147,6 +158,10 @@ def line(line: Line) -> Json:
 
 def _dated_line(each: Line) -> Json:
     return line(each) if each.cpm else line(each) | {"unpriced": True}
+
+
+def _type_amount(line: Line, name: str, price: TypePrice) -> str:
+    return f"{type_cost(line.usage, name, Decimal(price.each or 0), Decimal(price.of_sum or 0)).normalize(EXACT):f}"
 
 
 def _range(start: int, end: int) -> Json:

@@ -122,6 +122,7 @@ class Show(Struct, frozen=True):
     shows_author: bool
     among: Annotated[tuple[str, ...] | None, levels.Since(7)] = None
     """It must belong to one of these advertisers."""
+    type_amounts: Annotated[bool, levels.Since(7, ignorable=True)] = False
 
 
 @topic(0x7E0BB7CD)
@@ -278,7 +279,7 @@ class Clerk:
         if request.among is not None and advertiser not in request.among:
             raise no_such_invoice(request.invoice)
         return await self._answer(
-            partition, advertiser, documents.stored_invoice, request.invoice, request.shows_author
+            partition, advertiser, documents.stored_invoice, request.invoice, request.shows_author, request.type_amounts
         )
 
     async def verify(self, request: Verify) -> Document:

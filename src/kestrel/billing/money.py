@@ -53,9 +53,13 @@ class Price(NamedTuple):
     def cost(self, usage: Usage) -> Decimal:
         exact = EXACT.fma(self.cpm.scaleb(-3, EXACT), usage.impressions, EXACT.multiply(self.cpc, usage.clicks))
         for name, each, of_sum in self.types:
-            used = usage.of_type(name)
-            exact = EXACT.fma(each, used.count, EXACT.fma(of_sum, Decimal(used.sum or 0), exact))
+            exact = EXACT.add(exact, type_cost(usage, name, each, of_sum))
         return exact
+
+
+def type_cost(usage: Usage, name: str, each: Decimal, of_sum: Decimal) -> Decimal:
+    used = usage.of_type(name)
+    return EXACT.fma(each, used.count, EXACT.multiply(of_sum, Decimal(used.sum or 0)))
 
 
 def rounded(amount: Decimal, digits: int) -> Decimal:

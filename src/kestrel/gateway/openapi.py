@@ -281,7 +281,11 @@ OPERATIONS = {
     "GET /v1/advertisers/{advertiser}/credits": Operation("List credits", ref("CreditList")),
     "POST /v1/invoices": Operation("Issue an invoice", ref("Invoice"), body=ref("NewInvoice")),
     "GET /v1/invoices": Operation("List invoices", ref("InvoiceList"), optional=_ADVERTISER),
-    "GET /v1/invoices/{id}": Operation("Read an invoice", ref("Invoice")),
+    "GET /v1/invoices/{id}": Operation(
+        "Read an invoice",
+        ref("Invoice"),
+        optional={"type_amounts": said(FLAG, "Each line with `prices` then has what each of those types costs.")},
+    ),
     "POST /v1/invoices/{id}/verify": Operation("Check an invoice against the raw log", ref("Verification")),
     "GET /v1/invoices/{id}/evidence": Operation(
         "Read a page of the records behind an invoice",

@@ -67,10 +67,12 @@ _TYPES = {"types": mapping(ref("TypeUsage"))}
 _EVENTS = record(optional=_TYPES, impressions=COUNT, clicks=COUNT)
 _RESTATED = dict.fromkeys(("before", "after"), _EVENTS)
 _PRICES = {"prices": mapping(ref("TypePrice"))}
+_TYPE_AMOUNTS = {"type_amounts": said(mapping(_MONEY), "Unrounded, and part of `amount`. Only if they were asked for.")}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
 _PRICED_LINE = record(
     _LINE,
-    {**_TYPES, **_PRICES, "cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")},
+    _TYPE_AMOUNTS
+    | {**_TYPES, **_PRICES, "cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")},
 )
 _BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}

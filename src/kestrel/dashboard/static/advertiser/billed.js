@@ -1,33 +1,21 @@
 // What an invoice says of added and summed types: a row for each line's type, and words for an adjustment.
 
 import { foreign } from "../shared/dom.js";
-import { NONE, count, digitsOf, exactly } from "../shared/format.js";
+import { NONE, count, exactly } from "../shared/format.js";
 import { numeric } from "../shared/table.js";
 import { decimal } from "./csv.js";
 import { isAdded } from "./types.js";
 
 const FIGURES = ["count", "sum", "missing", "each", "of_sum", "amount"];
 
-/** The sum of products of decimal texts, with all its digits. */
-function sumOfProducts(pairs) {
-  const digits = Math.max(...pairs.map(([a, b]) => digitsOf(a) + digitsOf(b)));
-  const whole = (text) => BigInt(text.replace(".", ""));
-  const scaled = ([a, b]) => whole(a) * whole(b) * 10n ** BigInt(digits - digitsOf(a) - digitsOf(b));
-  const text = String(pairs.reduce((sum, pair) => sum + scaled(pair), 0n)).padStart(digits + 1, "0");
-  return digits ? `${text.slice(0, -digits)}.${text.slice(-digits)}`.replace(/\.?0*$/, "") : text;
-}
-
 /** A line's types that are added, summed or priced. Each `amount` is unrounded, and part of the line's. */
-export function typesOfLine({ campaign, impressions, clicks, types = {}, prices = {} }) {
+export function typesOfLine({ campaign, impressions, clicks, types = {}, prices = {}, type_amounts = {} }) {
   const builtIn = { impression: impressions, click: clicks };
   return [...new Set([...Object.keys(types), ...Object.keys(prices)])].sort().flatMap((type) => {
     const own = (table) => (Object.hasOwn(table, type) ? table[type] : undefined);
     const { count = own(builtIn) ?? 0, sum, missing } = own(types) ?? {};
     const { each, of_sum } = own(prices) ?? {};
-    const amount = sumOfProducts([
-      [String(count), each ?? "0"],
-      [sum ?? "0", of_sum ?? "0"],
-    ]);
+    const amount = own(prices) ? own(type_amounts) : "0";
     return count ? { campaign, type, count, sum, missing: of_sum ? missing : undefined, each, of_sum, amount } : [];
   });
 }
