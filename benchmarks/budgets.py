@@ -59,7 +59,7 @@ async def set_rates(client: AsyncClient, options: argparse.Namespace) -> None:
     await for_each(range(60), of_probes)
 
 
-async def follow(gateway: str, token: str, heard: list[tuple[int, float]] | None) -> None:
+async def follow(gateway: str, token: str, heard: list[tuple[int, float]] | None, times: list[float]) -> None:
     url = urlsplit(gateway)
     reader, writer = await asyncio.open_connection(url.hostname, url.port, limit=2**24, ssl=client_context())
     writer.write(f"GET /v1/spend/stream HTTP/1.1\r\nHost: kestrel\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
@@ -67,6 +67,7 @@ async def follow(gateway: str, token: str, heard: list[tuple[int, float]] | None
         while True:
             message = await reader.readuntil(b"\n\n")
             if heard is not None:
+                times.append(time.monotonic())
                 heard += ((int(number), time.monotonic()) for number in PROBE.findall(message))
     finally:
         writer.close()
@@ -109,11 +110,12 @@ async def issue(client: AsyncClient, cluster: LocalCluster, advertisers: int) ->
 async def run(cluster: LocalCluster, options: argparse.Namespace, flags: list[str]) -> dict[str, object]:
     gateways, token = cluster.access().gateways, cluster.description()["admin_token"]
     heard, sent, found = list[tuple[int, float]](), dict[int, float](), dict[str, object]()
+    times: list[float] = []
     async with AsyncClient(list(gateways), token, ca_file=os.environ[CA_VARIABLE]) as client:
         await set_rates(client, options)
         servers = range(0 if options.without else options.servers)
         readers = [
-            asyncio.create_task(follow(gateways[n // 10 % len(gateways)], token, None if n % 10 else heard))
+            asyncio.create_task(follow(gateways[n // 10 % len(gateways)], token, None if n % 10 else heard, times))
             for n in servers
         ]
         flags = [*flags, "--url", ",".join(gateways), "--pid", str(cluster.pid), "--start-at", "now", "--json", "--tls"]
@@ -135,6 +137,9 @@ async def run(cluster: LocalCluster, options: argparse.Namespace, flags: list[st
                 "heard": len(heard),
                 "due": len(sent) * len(readers[::10]),
             }
+            first, last = min(sent.values()), max(sent.values())
+            messages = sum(first <= each < last for each in times) / len(readers[::10])
+            found["messages_a_second_each"] = round(messages / (last - first), 2)
             found["streams_ended"] = sum(each.done() for each in readers)
         for each in readers:
             each.cancel()

@@ -1,10 +1,15 @@
 """Budgets beside a naive minute-by-minute model, through late events, replays, backdating, expiry and any order."""
 
+import asyncio
 import json
+import math
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from datetime import date, datetime
 from fractions import Fraction
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -17,10 +22,11 @@ from kestrel.billing.drafting import Pricing, book_edits
 from kestrel.billing.estimates import Served, Unfinished, price_preview
 from kestrel.billing.money import Rates
 from kestrel.billing.spend import sheet
-from kestrel.billing.spend.looks import Look, Sent
-from kestrel.billing.spend.messages import FRESHNESS, ReadSpend, ReadStates, State
+from kestrel.billing.spend.leader import Tracker
+from kestrel.billing.spend.messages import FRESHNESS, ReadSpend, ReadStates, Snapshot, State
 from kestrel.billing.tariff import read_tariff
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.serving import source
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -194,26 +200,26 @@ def test_invoices_add_up_to_the_rule_and_never_to_more_than_a_budget(
 
 
 class Pacer:
-    """Plays the leader, and an ad server on the stream."""
+    """An ad server on the stream, and a leader whose worker is this process."""
 
     def __init__(self, world: World) -> None:
-        self.world, self.copied = world, 0
+        self.world, self.copied, self.jobs = world, 0, 0
         self.lose_the_sheet()
 
     def lose_the_sheet(self) -> None:
-        self.closed, self._seen, self._sent = {}, None, None
+        node = SimpleNamespace(workers=SimpleNamespace(run=self._run, read=self._run))
+        self.closed, self._seen, self._tracker = {}, None, Tracker(node, None)
 
-    def _update(self, request: ReadSpend | ReadStates) -> sheet.Written:
+    async def _run(self, _: str, job: Callable, request: object, basis: object) -> sheet.Written:
+        self.jobs += 1
+        self.copied += sum(len(each.advertisers) for each in basis.live) if isinstance(basis, Snapshot) else 0
+        return job(self.world.store, request, basis)
+
+    def _update(self, request: ReadSpend | ReadStates, asked: float = math.inf) -> sheet.Written:
         timeline = self.world.timeline
-        look = Look(self.world.state, self.world.fold, self._sent, timeline.time // MINUTE_MS)
-        list(look.copy(for_stream=isinstance(request, ReadStates)))
-        self.copied += sum(len(each.advertisers) for each in look.snapshot.live)
-        written = sheet.write_spend(self.world.store, request, look.snapshot)
-        if written.allowances:
-            look.unsent.allow(written.allowances)
         mark = Watermark(timeline.position, timeline.time, timeline.exact_until, 0, 0)
-        self._sent = Sent(0, mark, timeline.position, 0, look.setting, look.unsent, written.version)
-        return written
+        with patch.multiple(source, confirmed=AsyncMock(return_value=self.world), watermark=lambda _: mark):
+            return asyncio.run(self._tracker._write(request, asked))[1]
 
     def look(self) -> None:
         written = self._update(ReadStates(0, self._seen))
@@ -222,8 +228,8 @@ class Pacer:
             self.closed[each.advertiser, each.campaign or ""] = each.state
         self.closed = {key: state for key, state in self.closed.items() if state != "open"}
 
-    def spend(self) -> dict:
-        written = self._update(ReadSpend(0, None, None))
+    def spend(self, asked: float = math.inf) -> dict:
+        written = self._update(ReadSpend(0, None, None), asked)
         listed = json.loads(b"[%b]" % b"".join(written.advertisers).replace(FRESHNESS, b'"stale":false'))
         owners = ((each["advertiser"], *own) for each in listed for own in [("", each), *each["campaigns"].items()])
         return {(name, owner): own for name, owner, own in owners if "state" in own}
@@ -329,15 +335,17 @@ def test_an_advertiser_is_copied_only_when_it_may_have_spent_a_budget_or_spend_i
         pacer.look()
         # The first look after a whole copy counts the minute's earlier click again, and so copies one click early.
         assert (pacer.copied, len(pacer.closed)) == ((click >= 9) + (click >= 10), click >= 10)
-    assert pacer.spend()["a1", "c1"]["clicks"] == 15
+    assert pacer.jobs <= 4
+    assert pacer.spend(asked=0)["a1", "c1"]["clicks"] == 15
 
 
-@pytest.mark.parametrize("change", ["amendment", "dated budget"])
+@pytest.mark.parametrize("change", ["amendment", "dated budget", "new price", "first budget"])
 def test_counts_that_were_not_copied_count_when_less_is_left_for_another_reason(tmp_path: Path, change: str) -> None:
     world = World(tmp_path, 0)
     client, pacer, now = Client(world, "a1", "UTC", cpc="1"), Pacer(world), world.now // MINUTE_MS
-    client.budget("c1", "total", "10", START - HISTORY)
-    client.budget("c1", "total", "5", now + 1)
+    budgeted = Client(world, "a2", "UTC") if change == "first budget" else client
+    budgeted.budget("c1", "total", "10", START - HISTORY)
+    budgeted.budget("c1", "total", "5", now + 1)
     for count in 1, 5:
         clicks(world, "c1", now, count)
         pacer.look()
@@ -345,6 +353,10 @@ def test_counts_that_were_not_copied_count_when_less_is_left_for_another_reason(
     if change == "amendment":
         clicks(world, "c1", START - 10, 4)
         world.step()
+    elif change == "new price":
+        client.edit({"from": now * MINUTE_MS, "cpc": "2"})
+    elif change == "first budget":
+        client.budget("c1", "day", "6", now)
     else:
         world.now = (now + 1) * MINUTE_MS
         clicks(world, "c1", now, advertiser="a2")

@@ -72,7 +72,13 @@ _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": 
 _PRICED_LINE = record(
     _LINE,
     _TYPE_AMOUNTS
-    | {**_TYPES, **_PRICES, "cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")},
+    | {
+        **_TYPES,
+        **_PRICES,
+        "cpm": _MONEY,
+        "cpc": _MONEY,
+        "unpriced": said(FLAG, "Traffic from before the first rates."),
+    },
 )
 _BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}

@@ -17,7 +17,7 @@ from kestrel.billing.books import View
 from kestrel.billing.documents import in_pieces
 from kestrel.billing.money import BUDGETS_KEY
 from kestrel.billing.relay import Document, Outbox
-from kestrel.billing.spend.looks import Look, Sent, has_any_budgets, rated_advertisers
+from kestrel.billing.spend.looks import Look, has_any_budgets, rated_advertisers
 from kestrel.billing.spend.messages import (
     CURSOR_MINUTES,
     ListRated,
@@ -30,6 +30,7 @@ from kestrel.billing.spend.messages import (
     States,
 )
 from kestrel.billing.spend.sheet import Written, write_spend
+from kestrel.billing.spend.unsent import Changed
 from kestrel.counting.definition import pieces_of
 from kestrel.errors import Expired, Unavailable
 from kestrel.fastpath.state import State
@@ -77,13 +78,16 @@ async def _read_budgets(node: Host, outbox: Outbox, request: ReadBudgets) -> Doc
 
 
 class Tracker:
-    """Keeps one partition's sheet up to date. Requests that arrive during an update share the next one."""
+    """Keeps one partition's sheet up to date. Requests that arrive during a look share the next one."""
 
     def __init__(self, node: Host, outbox: Outbox) -> None:
         self._node, self._outbox = node, outbox
         self._turn = asyncio.Lock()
-        self._sent: Sent | None = None
-        self._rest_until = 0.0
+        self._last: Look | None = None
+        self._began = self._rest_until = 0.0
+        """When the last look began, and when the next may."""
+        self._states: dict[tuple[int, int] | None, Written] = {}
+        """The last look's answers for the stream, by the version that a gateway had seen."""
 
     async def read(self, request: ReadSpend) -> Spend:
         asked = time.monotonic()
@@ -91,11 +95,10 @@ class Tracker:
         if request.advertiser is not None:
             await with_rates(self._node, request.partition, request.advertiser)
         async with self._turn:
-            sent, written = await with_new_snapshots(lambda: self._write(request, asked))
-        place = Place(
-            *written.version, sent.position, sent.mark.time // MINUTE_MS, sent.mark.exact_until, sent.definition
-        )
-        if (after := request.after) and (after.position > place.position or source.is_lost(after.position, sent.mark)):
+            look, written = await with_new_snapshots(lambda: self._write(request, asked))
+        mark = look.mark
+        place = Place(*written.version, look.position, mark.time // MINUTE_MS, mark.exact_until, look.definition)
+        if (after := request.after) and (after.position > place.position or source.is_lost(after.position, mark)):
             raise Expired(
                 "the cursor comes from records that this cluster lacks; discard what it showed, and start again"
             )
@@ -104,7 +107,7 @@ class Tracker:
                 f"the cursor is over {CURSOR_MINUTES // 60} hours old; discard what it showed, and start again"
             )
         document = self._outbox.offer(request.advertiser or "", written.advertisers)
-        return Spend(sent.mark, sent.began - asked, place, document, written.unknown)
+        return Spend(mark, self._began - asked, place, document, written.unknown)
 
     async def read_states(self, request: ReadStates) -> States:
         asked = time.monotonic()
@@ -116,68 +119,69 @@ class Tracker:
             if not has_any_budgets(partition.timeline):
                 return States(source.watermark(partition), began - asked, (0, 0), self._outbox.offer("", _NO_STATES))
         async with self._turn:
-            sent, written = await with_new_snapshots(lambda: self._write(request, asked))
-        return States(sent.mark, sent.began - asked, written.version, self._outbox.offer("", written.advertisers))
+            look, written = await with_new_snapshots(lambda: self._write(request, asked))
+            self._states[request.seen] = written
+        return States(look.mark, self._began - asked, written.version, self._outbox.offer("", written.advertisers))
 
-    async def _write(self, request: ReadSpend | ReadStates, asked: float) -> tuple[Sent, Written]:
-        sent, self._sent, after = self._sent, None, request.after if isinstance(request, ReadSpend) else None
-        for_stream = isinstance(request, ReadStates)
+    async def _write(self, request: ReadSpend | ReadStates, asked: float) -> tuple[Look, Written]:
+        last, self._last = self._last, None
         if (
-            sent
-            and sent.began > asked
-            and (for_stream or not (sent.unsent or _is_foreign(after, sent)))
-            and (written := await self._write_again(request, sent))
+            last
+            and self._began > asked
+            and (isinstance(request, ReadStates) or not (last.unsent or _is_foreign(request.after, last.version)))
+            and (written := await self._write_again(request, last))
         ):
-            return self._keep(request, sent, written)
-        for before in sent, None:
-            partition, sent, snapshot = await self._take_snapshot(request.partition, before, for_stream)
-            if after and _is_foreign(after, before if snapshot.follows else None):
-                snapshot = with_shown(snapshot, partition.state, after)
-            if for_stream and before and replace(snapshot, follows=None, position=0) == before.setting:
-                sent.version, sent.states = before.version, before.states  # The sheet would learn nothing.
-                written = await self._write_again(request, sent)
-            else:
-                files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
-                files += snapshot.history.blocks if snapshot.history else ()
-                written = await read_files(self._node, partition, "spend", files, write_spend, request, snapshot)
-            if written:
-                return self._keep(request, sent, written)
+            self._last = last
+            return last, written
+        for before in last, None:
+            await asyncio.sleep(self._rest_until - time.monotonic())
+            self._began = self._rest_until = time.monotonic()
+            self._states, partition = {}, await source.confirmed(self._node, request.partition)
+            mark = source.watermark(partition)
+            before = before if before and before.mark.lost == mark.lost else None
+            look = Look(partition.state, source.fold_of(partition), mark, before)
+            if written := await self._update(request, partition, look):
+                self._last = look
+                return look, written
         raise Unavailable(f"the totals of partition {request.partition} were lost while they were being added up")
 
-    async def _write_again(self, request: ReadSpend | ReadStates, sent: Sent) -> Written | None:
+    async def _write_again(self, request: ReadSpend | ReadStates, look: Look) -> Written | None:
         """From the sheet as it is."""
-        if isinstance(request, ReadStates) and (request.seen == sent.version or request.seen in sent.states):
-            return Written(sent.version, sent.states.get(request.seen, _NO_STATES), [])
-        return await self._node.workers.run("spend", write_spend, request, sent.version)
+        assert look.version
+        if isinstance(request, ReadStates) and (request.seen == look.version or request.seen in self._states):
+            return self._states.get(request.seen) or Written(look.version, _NO_STATES, [])
+        return await self._node.workers.run("spend", write_spend, request, look.version)
 
-    def _keep(self, request: ReadSpend | ReadStates, sent: Sent, written: Written) -> tuple[Sent, Written]:
-        sent.version, self._sent = written.version, sent
-        if written.allowances:
-            sent.unsent.allow(written.allowances)
-        if isinstance(request, ReadStates):
-            sent.states[request.seen] = written.advertisers
-        return sent, written
+    async def _update(self, request: ReadSpend | ReadStates, partition: Home, look: Look) -> Written | None:
+        """An update may lower allowances. The stream's answer then waits for the counts that exceed them."""
+        changed = look.unsent.take_all() if isinstance(request, ReadSpend) else look.unsent.take_urgent()
+        while True:
+            snapshot = await self._take_snapshot(look, changed)
+            if isinstance(request, ReadStates) and not look.is_news(snapshot):
+                return await self._write_again(request, look)
+            if isinstance(request, ReadSpend) and request.after and _is_foreign(request.after, snapshot.follows):
+                snapshot = with_shown(snapshot, partition.state, request.after)
+            files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
+            files += snapshot.history.blocks if snapshot.history else ()
+            if not (written := await read_files(self._node, partition, "spend", files, write_spend, request, snapshot)):
+                return None
+            look.note_update(snapshot, written.version, written.allowances)
+            if not (changed := look.unsent.take_urgent()):
+                return written
 
-    async def _take_snapshot(self, number: int, before: Sent | None, for_stream: bool) -> tuple[Home, Sent, Snapshot]:
+    async def _take_snapshot(self, look: Look, changed: Changed) -> Snapshot:
         """It is copied over several turns of the loop. What changes meanwhile only makes it newer."""
-        await asyncio.sleep(self._rest_until - time.monotonic())
-        began, partition = time.monotonic(), await source.confirmed(self._node, number)
-        mark, fold = source.watermark(partition), source.fold_of(partition)
-        definition = partition.timeline.in_force.definition
-        before = before if before and before.mark.lost == mark.lost else None
-        copying_s, copying = 0.0, time.monotonic()
-        look = Look(partition.state, fold, before, mark.time // MINUTE_MS)
-        for _ in look.copy(for_stream):
-            copying_s += time.monotonic() - copying
+        live, copying = [], time.monotonic()
+        for copy in look.copy(changed):
+            live.append(copy)
+            self._rest_until += (1 + REST_AFTER_COPY) * (time.monotonic() - copying) if look.version else 0
             await asyncio.sleep(0)
             copying = time.monotonic()
-        self._rest_until = began + (1 + REST_AFTER_COPY) * copying_s if before else began
-        sent = Sent(began, mark, look.snapshot.position, definition, look.setting, look.unsent)
-        return partition, sent, look.snapshot
+        return look.snapshot(live)
 
 
-def _is_foreign(after: Place | None, sent: Sent | None) -> bool:
-    return after is not None and (sent is None or sent.version[0] != after.sheet)
+def _is_foreign(after: Place | None, version: tuple[int, int] | None) -> bool:
+    return after is not None and (version is None or version[0] != after.sheet)
 
 
 def with_shown(snapshot: Snapshot, state: State, shown: Place) -> Snapshot:

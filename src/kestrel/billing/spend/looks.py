@@ -5,15 +5,14 @@ from __future__ import annotations
 import struct
 from collections.abc import Iterator
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.billing import balances
 from kestrel.billing.books import View
-from kestrel.billing.documents import Pieces
 from kestrel.billing.money import BUDGETS_KEY, RATES_KEY
 from kestrel.billing.spend.messages import (
     KNOWN_MINUTES,
+    Allowances,
     Live,
     Snapshot,
 )
@@ -23,7 +22,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.fastpath.state import State
 from kestrel.serving.render import Watermark
-from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.timeline.files import visible
 from kestrel.timeline.timeline import Timeline
 
@@ -31,58 +30,41 @@ _ADVERTISERS_IN_TURN = 1000
 _NO_CELLS = Cells(b"", b"")
 
 
-class Sent(Struct):
-    """What a sheet was last told."""
-
-    began: float
-    mark: Watermark
-    position: int
-    """That of the books and blocks, which are taken last."""
-    definition: int
-    setting: Snapshot
-    """The snapshot, without what changes from one to the next while only events arrive."""
-    unsent: Unsent
-    version: tuple[int, int] = (0, 0)
-    states: dict[tuple[int, int] | None, Pieces] = {}
-    """The answers for the stream, by the version that the gateway had seen."""
-
-
 class Look:
-    """Takes one snapshot. `copy` gives `snapshot` and `setting` their values."""
+    """Brings a sheet up to one watermark. That may take several snapshots, since each changes the allowances."""
 
-    snapshot: Snapshot
-    setting: Snapshot
+    def __init__(self, state: State, fold: Fold, mark: Watermark, before: Look | None) -> None:
+        self.mark, self.definition, self._state, self._fold = mark, state.timeline.in_force.definition, state, fold
+        self.version: tuple[int, int] | None = before.version if before else None
+        """The sheet, and its update."""
+        self.position: int = before.position if before else 0
+        """That of the books and blocks that the sheet has."""
+        self.unsent: Unsent = before.unsent if before else Unsent()
+        self._quiet: Snapshot | None = before._quiet if before else None
+        """A snapshot that would tell the sheet nothing."""
+        changed = state.feed.folded(before.mark.position if before else 0, state.timeline, fold, END_OF_TIME, None)
+        self._is_afresh = before is None or changed is None
+        """After a recount or a rebuild, nothing of the fold's last counts need hold."""
+        self.unsent.forget(END_OF_TIME if self._is_afresh else state.timeline.exact_until)
+        if changed and before:
+            self.unsent.note(fold.counter.tallies, changed)
 
-    def __init__(self, state: State, fold: Fold, before: Sent | None, minute: int) -> None:
-        self._state, self._fold, self._before, self._minute = state, fold, before, minute
-        self.unsent = before.unsent if before else Unsent()
-        self._live: list[Live] = []
+    def copy(self, changed: Changed) -> Iterator[Live]:
+        return copy_live(self._fold, None if self._is_afresh else changed)
 
-    def copy(self, for_stream: bool) -> Iterator[None]:
-        """The loop may do other work after each item."""
-        state, before, unsent = self._state, self._before, self.unsent
-        since = before.mark.position if before else 0
-        changed = state.feed.folded(since, state.timeline, self._fold, END_OF_TIME, None)
-        if before is None or changed is None:  # After a recount or a rebuild, nothing of the last counts need hold.
-            unsent.forget()
-            yield from self._copy(None)
-            self.snapshot = replace(self.snapshot, live_from=END_OF_TIME)
-            return
-        unsent.note(self._fold.counter.tallies, changed, state.timeline.exact_until)
-        if for_stream:
-            yield from self._copy(unsent.take_urgent())
-            # Allowances hold only for the prices, budgets, minute and exact counts that they were worked out from.
-            if not self.snapshot.books and self.setting == before.setting:
-                return
-        yield from self._copy(unsent.take_all())
+    def snapshot(self, live: list[Live]) -> Snapshot:
+        """After `copy`, so that its blocks have any minute that the fold has dropped meanwhile."""
+        snapshot = snapshot_of(self._state.timeline, self.mark.time // MINUTE_MS, live, self.version, self.position)
+        return replace(snapshot, live_from=END_OF_TIME) if self._is_afresh else snapshot
 
-    def _copy(self, changed: Changed | None) -> Iterator[None]:
-        for each in copy_live(self._fold, changed):
-            self._live.append(each)
-            yield
-        follows = (self._before.version, self._before.position) if self._before else (None, 0)
-        self.snapshot = snapshot_of(self._state.timeline, self._minute, self._live, *follows)
-        self.setting = replace(self.snapshot, follows=None, position=0, books=[], live=[])
+    def is_news(self, snapshot: Snapshot) -> bool:
+        return self._is_afresh or replace(snapshot, follows=None, position=0) != self._quiet
+
+    def note_update(self, snapshot: Snapshot, version: tuple[int, int], allowances: Allowances | None) -> None:
+        self.version, self.position, self._is_afresh = version, snapshot.position, False
+        self._quiet = replace(snapshot, follows=None, position=0, books=[], live=[])
+        if allowances:
+            self.unsent.allow(allowances)
 
 
 def has_any_budgets(timeline: Timeline) -> bool:

@@ -28,10 +28,10 @@ class Unsent:
         self._places: dict[str, int] = {}
         self._names, self._encoded = np.empty(0, object), np.empty(0, object)
         self._allowances = Allowances([], np.zeros((0, 2)), np.zeros(0), np.zeros(0, np.int64))
-        self._cost = np.zeros(0)
-        """The most that the unsent events can have cost."""
-        self._noted: dict[int, NDArray[np.int64]] = {}
-        """By minute, the valid impressions and clicks that have been noted. Too low a number only hastens a copy."""
+        self._uncounted: set[str] = set()
+        """They have just got budgets, so their unsent events were not counted."""
+        self._counts: dict[int, NDArray[np.int64]] = {}
+        """By minute, the valid impressions and clicks: as last noted, and at least as last sent."""
 
     def __bool__(self) -> bool:
         return any(self._advertisers.values())
@@ -43,29 +43,39 @@ class Unsent:
             self._places.update((name, place) for place, name in enumerate(added, len(self._places)))
             self._names = np.append(self._names, np.array(added, object))
             self._encoded = np.append(self._encoded, np.array([*map(utf8, added)], object))
-            self._cost = np.pad(self._cost, (0, len(added)))
-            self._noted = {minute: np.pad(each, ((0, len(added)), (0, 0))) for minute, each in self._noted.items()}
+            self._uncounted.update(added)
+            padding = (0, 0), (0, len(added)), (0, 0)
+            self._counts = {minute: np.pad(each, padding) for minute, each in self._counts.items()}
 
-    def note(self, tallies: Tallies, changed: Changed, exact_until: int) -> None:
-        self._noted = {minute: each for minute, each in self._noted.items() if minute >= exact_until}
+    def note(self, tallies: Tallies, changed: Changed) -> None:
         for minute, names in changed.items():
             self._advertisers[minute].update(names)
             if self._places:
                 places = np.fromiter(map(self._places.get, names, repeat(-1)), np.int64, len(names))
-                self._add_cost(tallies, minute, places[places >= 0])
+                places = places[places >= 0]
+                if minute not in self._counts:
+                    self._counts[minute] = np.zeros((2, len(self._places), 2), np.int64)
+                totals = tallies.totals(self._encoded[places].tolist(), minute, minute + 1)
+                self._counts[minute][0, places] = totals[minute][CAMPAIGNS][:-1, :2]
 
-    def _add_cost(self, tallies: Tallies, minute: int, places: NDArray[np.int64]) -> None:
-        if minute not in self._noted:
-            self._noted[minute] = np.zeros((len(self._places), 2), np.int64)
-        counts = tallies.totals(self._encoded[places].tolist(), minute, minute + 1)[minute][CAMPAIGNS][:-1, :2]
-        more, self._noted[minute][places] = counts - self._noted[minute][places], counts
-        self._cost[places] += (more * self._allowances.prices[places]).sum(axis=1)
-        self._cost[places[self._allowances.since[places] > minute]] = np.inf
+    def forget(self, until: int) -> None:
+        """The sheet gets the earlier minutes in another way."""
+        for by_minute in self._advertisers, self._counts:
+            for minute in [minute for minute in by_minute if minute < until]:
+                del by_minute[minute]
 
     def take_urgent(self) -> Changed:
         """Those that can change the state of a budget."""
-        places = np.flatnonzero(self._cost >= self._allowances.amount)
-        self._cost[places], urgent, taken = 0, set(self._names[places].tolist()), Changed()
+        _, prices, amount, since = self._allowances
+        cost, taken = np.zeros(len(amount)), Changed()
+        for minute, (noted, sent) in self._counts.items():
+            more = noted - sent
+            cost += more[:, 0] * prices[:, 0] + more[:, 1] * prices[:, 1]
+            cost[(since > minute) & (more[:, 0] + more[:, 1] > 0)] = np.inf
+        places = np.flatnonzero(cost >= amount)
+        for noted, sent in self._counts.values():
+            sent[places] = noted[places]
+        urgent, self._uncounted = self._uncounted.union(self._names[places].tolist()), set()
         for minute, names in self._advertisers.items():
             if some := urgent & names:
                 names -= some
@@ -75,10 +85,6 @@ class Unsent:
     def take_all(self) -> Changed:
         taken = {minute: [*names] for minute, names in self._advertisers.items() if names}
         self._advertisers.clear()
-        self._cost[:] = 0
+        for noted, sent in self._counts.values():
+            sent[:] = noted
         return taken
-
-    def forget(self) -> None:
-        """For a fold that was counted afresh, and is sent whole."""
-        self.take_all()
-        self._noted.clear()
