@@ -5,6 +5,7 @@ import json
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from datetime import date, datetime
 from fractions import Fraction
 from pathlib import Path
@@ -21,7 +22,8 @@ from kestrel.billing.books import SHARED, Invoice, View, invoice_id
 from kestrel.billing.drafting import Pricing, book_edits
 from kestrel.billing.estimates import Served, Unfinished, price_preview
 from kestrel.billing.money import Rates
-from kestrel.billing.spend import sheet
+from kestrel.billing.relay import Document
+from kestrel.billing.spend import leader, meter, sheet
 from kestrel.billing.spend.leader import Tracker
 from kestrel.billing.spend.messages import FRESHNESS, ReadSpend, ReadStates, Snapshot, State
 from kestrel.billing.tariff import read_tariff
@@ -199,6 +201,19 @@ def test_invoices_add_up_to_the_rule_and_never_to_more_than_a_budget(
     assert capped > 3
 
 
+@pytest.fixture(autouse=True)
+def whole_updates(monkeypatch: pytest.MonkeyPatch) -> None:
+    """However slow the machine is."""
+    monkeypatch.setattr(meter, "PATIENT_S", math.inf)
+
+
+def leading(world: World) -> AbstractContextManager:
+    def watermark(_: World) -> Watermark:
+        return Watermark(world.timeline.position, world.timeline.time, world.timeline.exact_until, 0, 0)
+
+    return patch.multiple(source, confirmed=AsyncMock(return_value=world), watermark=watermark, check_open=bool)
+
+
 class Pacer:
     """An ad server on the stream, and a leader whose worker is this process."""
 
@@ -207,8 +222,9 @@ class Pacer:
         self.lose_the_sheet()
 
     def lose_the_sheet(self) -> None:
-        node = SimpleNamespace(workers=SimpleNamespace(run=self._run, read=self._run))
-        self.closed, self._seen, self._tracker = {}, None, Tracker(node, None)
+        node = SimpleNamespace(workers=SimpleNamespace(run=self._run, read=self._run), leading=lambda _: self.world)
+        outbox = SimpleNamespace(offer=lambda _, pieces: Document(b"".join(pieces)))
+        self.closed, self._seen, self._tracker = {}, None, Tracker(node, outbox)
 
     async def _run(self, _: str, job: Callable, request: object, basis: object) -> sheet.Written:
         self.jobs += 1
@@ -216,17 +232,19 @@ class Pacer:
         return job(self.world.store, request, basis)
 
     def _update(self, request: ReadSpend | ReadStates, asked: float = math.inf) -> sheet.Written:
-        timeline = self.world.timeline
-        mark = Watermark(timeline.position, timeline.time, timeline.exact_until, 0, 0)
-        with patch.multiple(source, confirmed=AsyncMock(return_value=self.world), watermark=lambda _: mark):
+        with leading(self.world):
             return asyncio.run(self._tracker._write(request, asked))[1]
 
     def look(self) -> None:
         written = self._update(ReadStates(0, self._seen))
-        self._seen = written.version
+        self._seen, self.as_of = written.version, self._tracker._whole[0].as_of
         for each in msgspec.msgpack.decode(b"".join(written.advertisers), type=list[State]):
             self.closed[each.advertiser, each.campaign or ""] = each.state
         self.closed = {key: state for key, state in self.closed.items() if state != "open"}
+
+    @property
+    def is_behind(self) -> bool:
+        return self._tracker._last.is_behind
 
     def spend(self, asked: float = math.inf) -> dict:
         written = self._update(ReadSpend(0, None, None), asked)
@@ -245,7 +263,10 @@ class Pacer:
 
 
 @pytest.mark.parametrize(("seed", "retention"), [(0, 100_000), (1, 100_000), (2, 20), (3, 9)])
-def test_the_stream_spend_and_the_report_follow_the_rule(tmp_path: Path, seed: int, retention: int) -> None:
+def test_the_stream_spend_and_the_report_follow_the_rule(
+    tmp_path: Path, monkeypatch, seed: int, retention: int
+) -> None:
+    monkeypatch.setattr(meter, "PATIENT_S", math.inf if seed % 2 else 0)
     world = World(tmp_path, seed, retention)
     truth, draw, pacer, spent = Truth(world), world.random, Pacer(world), 0
     clients = [Client(world, name, draw.choice(ZONES)) for name in ADVERTISERS[:2]]
@@ -269,6 +290,8 @@ def test_the_stream_spend_and_the_report_follow_the_rule(tmp_path: Path, seed: i
         if draw.random() < 0.03:
             pacer.lose_the_sheet()
         pacer.look()
+        if pacer.is_behind:
+            pacer.look()
         now, spend = world.now // MINUTE_MS, pacer.spend() if turn % 7 == 6 else None
         for client in clients:
             model, name = Model(client, truth, now + 1), client.advertiser
@@ -382,6 +405,49 @@ def test_an_earlier_event_that_lowers_a_later_bill_opens_a_budget_again(tmp_path
         world.settle()
     pacer.look()
     assert pacer.closed == {("a1", "c1"): "spent"}
+
+
+def test_after_a_recount_new_events_go_first_and_as_of_waits_for_all(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(meter, "PATIENT_S", 0)
+    world, names = World(tmp_path, 0), [f"a{number}" for number in range(6)]
+    pacer = Pacer(world)
+    for name in names:
+        Client(world, name, "UTC", cpc="1").budget("c1", "total", "2", START - HISTORY)
+    for _ in range(3):
+        world.now += 24 * 60 * MINUTE_MS
+        world.settle()
+    pacer.look()
+    before = pacer.as_of
+    for name in names:
+        clicks(world, "c1", START, 1 if name == "a5" else 2, name)
+    world.settle()
+    clicks(world, "c1", world.now // MINUTE_MS, 2, "a5")
+    pacer.look()
+    assert (pacer.closed, pacer.as_of) == ({("a5", "c1"): "spent"}, before)
+    pacer.look()
+    assert (len(pacer.closed), pacer.as_of) == (2, before)
+    assert {each["state"] for each in pacer.spend(asked=0).values()} == {"spent"}
+    pacer.look()
+    assert (len(pacer.closed), pacer.as_of) == (6, world.now)
+
+
+async def test_a_read_of_spend_between_two_looks_does_not_stand_for_the_next(tmp_path: Path, monkeypatch) -> None:
+    """Bug 1681: the click was announced one look late."""
+    world, now, tick = World(tmp_path, 0), [100.0], asyncio.Event()
+    Client(world, "a1", "UTC", cpc="1").budget("c1", "total", "1", START)
+    tracker, sleep = Pacer(world)._tracker, asyncio.sleep
+    monkeypatch.setattr(leader, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    monkeypatch.setattr(leader, "until_next", lambda _: 0.5)
+    monkeypatch.setattr(leader, "asyncio", SimpleNamespace(sleep=lambda s: tick.wait() if s == 0.5 else sleep(0)))
+    with leading(world):
+        waiting = asyncio.create_task(tracker.read_states(ReadStates(0, (0, 0))))
+        await sleep(0)
+        now[0] += 0.1
+        await tracker.read(ReadSpend(0, None, None))
+        clicks(world, "c1", world.now // MINUTE_MS)
+        now[0] += 0.4
+        tick.set()
+        assert b"spent" in (await waiting).states.first
 
 
 def test_a_late_event_from_before_yesterday_spends_a_total_budget_on_the_stream(tmp_path: Path) -> None:

@@ -32,12 +32,13 @@ from kestrel.billing.spend.messages import (
 from kestrel.billing.spend.sheet import Written, write_spend
 from kestrel.billing.spend.unsent import Changed
 from kestrel.counting.definition import pieces_of
-from kestrel.errors import Expired, Unavailable
+from kestrel.errors import Expired, KestrelError, Unavailable
 from kestrel.fastpath.state import State
 from kestrel.serving import source
 from kestrel.serving.direct import REST_AFTER_COPY
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
+from kestrel.serving.render import Watermark
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.times import until_next
 
@@ -46,6 +47,11 @@ if TYPE_CHECKING:
 
 LOOK_EVERY_S = 0.5
 """How often a leader looks at its budgets for the stream. All gateways share each look."""
+MOST_BEHIND_S = 30.0
+"""A sheet that is behind for so long, as during a long import, does all the rest at once."""
+_FREE_BEFORE_LOOK_S = 0.12
+_EARLY_S = 0.02
+"""A look that began so shortly before the tick still serves it. An earlier one would delay what has come since."""
 _NO_STATES = in_pieces(msgspec.msgpack.encode([]))
 
 
@@ -88,6 +94,9 @@ class Tracker:
         """When the last look began, and when the next may."""
         self._states: dict[tuple[int, int] | None, Written] = {}
         """The last look's answers for the stream, by the version that a gateway had seen."""
+        self._whole: tuple[Watermark, float] | None = None
+        """The mark of the last look that left nothing for later, and when that began."""
+        self._is_catching_up = False
 
     async def read(self, request: ReadSpend) -> Spend:
         asked = time.monotonic()
@@ -112,23 +121,42 @@ class Tracker:
     async def read_states(self, request: ReadStates) -> States:
         asked = time.monotonic()
         source.check_open(self._node)
-        if request.seen:
-            await asyncio.sleep(until_next(LOOK_EVERY_S))
+        if wait_s := until_next(LOOK_EVERY_S) if request.seen else 0:
+            await asyncio.sleep(wait_s)
+        due = asked + max(0, wait_s - _EARLY_S)
         if not has_any_budgets(self._node.leading(request.partition).timeline):
             began, partition = time.monotonic(), await source.confirmed(self._node, request.partition)
             if not has_any_budgets(partition.timeline):
                 return States(source.watermark(partition), began - asked, (0, 0), self._outbox.offer("", _NO_STATES))
         async with self._turn:
-            look, written = await with_new_snapshots(lambda: self._write(request, asked))
+            look, written = await with_new_snapshots(lambda: self._write(request, due))
             self._states[request.seen] = written
-        return States(look.mark, self._began - asked, written.version, self._outbox.offer("", written.advertisers))
+        if look.is_behind and not self._is_catching_up:
+            self._is_catching_up = True
+            self._node.spawn(self._catch_up(request.partition))
+        assert self._whole
+        mark, began = self._whole
+        return States(mark, began - asked, written.version, self._outbox.offer("", written.advertisers))
+
+    async def _catch_up(self, partition: int) -> None:
+        """Uses the time until the next look. That one meets any error again, and reports it."""
+        try:
+            while until_next(LOOK_EVERY_S) > _FREE_BEFORE_LOOK_S:
+                async with self._turn:
+                    if not (self._last and self._last.is_behind):
+                        return
+                    await self._write(ReadStates(partition, self._last.version), time.monotonic())
+        except KestrelError:
+            return
+        finally:
+            self._is_catching_up = False
 
     async def _write(self, request: ReadSpend | ReadStates, asked: float) -> tuple[Look, Written]:
         last, self._last = self._last, None
         if (
             last
             and self._began > asked
-            and (isinstance(request, ReadStates) or not (last.unsent or _is_foreign(request.after, last.version)))
+            and (isinstance(request, ReadStates) or _can_answer(last, request))
             and (written := await self._write_again(request, last))
         ):
             self._last = last
@@ -141,7 +169,7 @@ class Tracker:
             before = before if before and before.mark.lost == mark.lost else None
             look = Look(partition.state, source.fold_of(partition), mark, before)
             if written := await self._update(request, partition, look):
-                self._last = look
+                self._last, self._whole = look, self._whole if look.is_behind else (mark, self._began)
                 return look, written
         raise Unavailable(f"the totals of partition {request.partition} were lost while they were being added up")
 
@@ -161,11 +189,13 @@ class Tracker:
                 return await self._write_again(request, look)
             if isinstance(request, ReadSpend) and request.after and _is_foreign(request.after, snapshot.follows):
                 snapshot = with_shown(snapshot, partition.state, request.after)
+            is_recent = self._whole is not None and self._began < self._whole[1] + MOST_BEHIND_S
+            job = replace(snapshot, is_patient=is_recent and isinstance(request, ReadStates))
             files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
             files += snapshot.history.blocks if snapshot.history else ()
-            if not (written := await read_files(self._node, partition, "spend", files, write_spend, request, snapshot)):
+            if not (written := await read_files(self._node, partition, "spend", files, write_spend, request, job)):
                 return None
-            look.note_update(snapshot, written.version, written.allowances)
+            look.note_update(snapshot, written)
             if not (changed := look.unsent.take_urgent()):
                 return written
 
@@ -178,6 +208,10 @@ class Tracker:
             await asyncio.sleep(0)
             copying = time.monotonic()
         return look.snapshot(live)
+
+
+def _can_answer(look: Look, request: ReadSpend) -> bool:
+    return not (look.unsent or look.is_behind or _is_foreign(request.after, look.version))
 
 
 def _is_foreign(after: Place | None, version: tuple[int, int] | None) -> bool:

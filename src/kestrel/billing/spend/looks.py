@@ -12,10 +12,10 @@ from kestrel.billing.books import View
 from kestrel.billing.money import BUDGETS_KEY, RATES_KEY
 from kestrel.billing.spend.messages import (
     KNOWN_MINUTES,
-    Allowances,
     Live,
     Snapshot,
 )
+from kestrel.billing.spend.sheet import Written
 from kestrel.billing.spend.unsent import Changed, Unsent
 from kestrel.counting.cells import Cells
 from kestrel.counting.fold import Fold
@@ -40,6 +40,7 @@ class Look:
         self.position: int = before.position if before else 0
         """That of the books and blocks that the sheet has."""
         self.unsent: Unsent = before.unsent if before else Unsent()
+        self.is_behind: bool = before.is_behind if before else False
         self._quiet: Snapshot | None = before._quiet if before else None
         """A snapshot that would tell the sheet nothing."""
         changed = state.feed.folded(before.mark.position if before else 0, state.timeline, fold, END_OF_TIME, None)
@@ -58,13 +59,14 @@ class Look:
         return replace(snapshot, live_from=END_OF_TIME) if self._is_afresh else snapshot
 
     def is_news(self, snapshot: Snapshot) -> bool:
-        return self._is_afresh or replace(snapshot, follows=None, position=0) != self._quiet
+        return self._is_afresh or self.is_behind or replace(snapshot, follows=None, position=0) != self._quiet
 
-    def note_update(self, snapshot: Snapshot, version: tuple[int, int], allowances: Allowances | None) -> None:
-        self.version, self.position, self._is_afresh = version, snapshot.position, False
+    def note_update(self, snapshot: Snapshot, written: Written) -> None:
+        self.version, self.is_behind = written.version, written.is_behind
+        self.position, self._is_afresh = snapshot.position, False
         self._quiet = replace(snapshot, follows=None, position=0, books=[], live=[])
-        if allowances:
-            self.unsent.allow(allowances)
+        if written.allowances:
+            self.unsent.allow(written.allowances)
 
 
 def has_any_budgets(timeline: Timeline) -> bool:

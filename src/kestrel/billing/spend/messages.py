@@ -150,3 +150,5 @@ class Snapshot(Struct, frozen=True):
     incomplete: list[Range] = []
     unread_budgets: list[str] = []
     """Those of `unpriced` that have budgets."""
+    is_patient: bool = False
+    """Budgets whose earlier days were counted again may be left for later updates."""

@@ -5,6 +5,7 @@ can have cost, and an advertiser goes through the rule only when that reaches wh
 more coarsely, in `unsent.py`.
 """
 
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -32,6 +33,8 @@ from kestrel.storage.store import FileStore
 
 _SLACK = 1 - 1e-6
 """Far more than floats can be off by."""
+PATIENT_S = 0.05
+"""For how long a patient update reads earlier days again. After a replay, all advertisers together take seconds."""
 
 Mask = NDArray[np.bool_]
 
@@ -59,6 +62,8 @@ class Meter:
         self._exact: Lines | None = None
         """Of the blocks."""
         self._reopened: set[int] = set()
+        self.outdated: dict[int, bool] = {}
+        """The advertisers whose `opening` must be read again, each with whether it seems to have spent a budget."""
         self._dearest = np.zeros((2, 0))
         """By advertiser, the highest price of an impression and of a click. Infinite if it prices types."""
         self._room, self._own_room = np.zeros(0), np.zeros(0)
@@ -85,20 +90,20 @@ class Meter:
         return ((each.books.advertiser, each.account.edges) for each in self._watched.values())
 
     def review(self, store: FileStore, snapshot: Snapshot) -> bool:
-        """Opens the accounts whose terms, day or earlier counts have changed. Returns whether there were any."""
+        """Opens the accounts whose terms or day have changed. Returns whether there were any."""
         last, self._last = self._last, replace(snapshot, live=[], books=[])
         if (history := snapshot.history) is None:
             return False
         due = {books.advertiser: books for books in snapshot.books if has_budgets(books)}
-        recounted = set(self._recounted(store, last, snapshot))
-        if recounted or last is None or (last.minute, last.start) != (snapshot.minute, snapshot.start):
+        for name in self._recounted(store, last, snapshot):
+            self.outdated.setdefault(self._campaigns.advertiser(name), False)
+        if last is None or (last.minute, last.start) != (snapshot.minute, snapshot.start):
             for each in self._watched.values():
-                has_ended = each.account.valid_until <= snapshot.minute or each.start < snapshot.start
-                if has_ended or each.books.advertiser in recounted:
+                if each.account.valid_until <= snapshot.minute or each.start < snapshot.start:
                     due.setdefault(each.books.advertiser, each.books)
         for name, books in sorted(due.items()):
             number = self._campaigns.advertiser(name)
-            before = None if name in recounted else self._watched.get(number)
+            before = self._watched.get(number) if self.outdated.pop(number, None) is None else None
             self._watched[number] = self._open(store, snapshot, history, books, before)
             self._reopened.add(number)
         if due:
@@ -139,7 +144,9 @@ class Meter:
         numbers = self._campaigns.numbers([prefix + name.encode() for name in names]).tolist()
         return _Watched(books, plan, opening, account, today, dict(zip(names, numbers, strict=True)))
 
-    def update(self, update: int, changes: Entries, blocks: Iterable[Entries] | None, live: Iterable[Entries]) -> None:
+    def update(
+        self, store: FileStore, update: int, changes: Entries, blocks: Iterable[Entries] | None, live: Iterable[Entries]
+    ) -> None:
         """`blocks` are all that the sheet has, if they have changed or it `needs_blocks`."""
         self._update, campaigns = update, self._campaigns
         for name in self._last.unread_budgets if self._last else ():
@@ -156,15 +163,36 @@ class Meter:
         most = (np.nan_to_num(self._dearest[:, owners], posinf=0) * added).sum(axis=0)
         self._room[changed] -= most
         self._own_room -= np.bincount(owners, most, sizes[1])
-        is_unbounded = (added < 0).any(axis=0) | np.isinf(self._dearest[0].take(owners))
-        due[owners[is_unbounded | (self._room.take(changed) <= 0)]] = True
+        due[owners[np.isinf(self._dearest[0].take(owners)) | (self._room.take(changed) <= 0)]] = True
+        due |= self._own_room <= 0
+        refreshed = self._refresh(store, due)
+        due[refreshed] = due[owners[(added < 0).any(axis=0)]] = True
         if (is_earlier := changes.minute < self._since.take(owner.take(changes.campaign))).any():
             earlier = changes.where(is_earlier)
             for counts in earlier.impressions, earlier.clicks:
                 due[owner.take(np.flatnonzero(np.bincount(earlier.campaign, counts)))] = True
         self._undescribed[owners] = True
         self._undescribed |= due
-        self._evaluate(due | (self._own_room <= 0), live, describes=False)
+        due[[*self.outdated]] = False
+        self._evaluate(due, live, describes=False)
+
+    def _refresh(self, store: FileStore, is_urgent: Mask) -> list[int]:
+        """Reads outdated openings, the urgent ones first. Returns whose they were."""
+        if not (self.outdated and self._last and self._last.history):
+            return []
+        outdated, refreshed = self.outdated, list[int]()
+        outdated.update((number, True) for number in np.flatnonzero(is_urgent).tolist() if number in outdated)
+        deadline = time.monotonic() + (PATIENT_S if self._last.is_patient else np.inf)
+        for number in sorted(outdated, key=outdated.__getitem__, reverse=True):
+            filed = replace((watched := self._watched[number]).books, volumes=self._last.volumes)
+            plan = read_plan(store, filed, read_tariff(store, filed))  # The one it has may name volumes that are gone.
+            opening = balances.balances_at(store, self._last.history, filed, plan, watched.start)
+            self._watched[number] = watched._replace(opening=opening)
+            refreshed.append(number)
+            del outdated[number]
+            if time.monotonic() >= deadline:
+                break
+        return refreshed
 
     @property
     def needs_blocks(self) -> bool:

@@ -49,6 +49,8 @@ class Written(NamedTuple):
     unknown: list[str]
     allowances: Allowances | None = None
     """After an update, if anyone has budgets."""
+    is_behind: bool = False
+    """After a patient update: some states may still be those from before a recount."""
 
 
 class Sheet:
@@ -94,7 +96,7 @@ class Sheet:
         self._read_vanished(store, snapshot)
         campaigns.extend()
         blocks = self._blocks.values() if exact or self.meter.needs_blocks else None
-        self.meter.update(self.updates, changes, blocks, self._live.values())
+        self.meter.update(store, self.updates, changes, blocks, self._live.values())
         is_anew = repriced or self._unadded is None or len(self._unadded) >= _MOST_UNADDED
         self._unadded = None if is_anew else [*(self._unadded or ()), changes]
         self._is_repriced, self._due_unreadable = self._is_repriced or repriced, snapshot.unreadable
@@ -301,4 +303,6 @@ def write_spend(store: FileStore, request: ReadSpend | ReadStates, basis: Snapsh
         sheet.update(store, basis)
     sheet.used, _sheets[request.partition] = now, sheet
     written = sheet.write(request)
-    return written._replace(allowances=sheet.meter.allowances()) if isinstance(basis, Snapshot) else written
+    if not isinstance(basis, Snapshot):
+        return written
+    return written._replace(allowances=sheet.meter.allowances(), is_behind=bool(sheet.meter.outdated))
