@@ -169,6 +169,8 @@ class Coordinator:
             return
         if self._view.layouts:
             self._ended = self._view.ended_stripes()
+            if any(number not in self._view.plans for each in self._view.layouts.values() for number in each.planned):
+                self._wake.set()
         for partition, route in self._view.open_routes().items():
             if route.leader and (plan := self._view.plans.get(partition)):
                 # A new coordinator can't know who led before, and assumes that the plan had been carried out.
