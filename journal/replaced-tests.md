@@ -135,3 +135,9 @@ Three models that wrote none of the changes read them, that one included, and fo
 | `test_slow_rules.py`, `test_rates.py` and the fakes | They only check more. |
 
 A fourth read the later changes. A row with a decimal comma in `test_rates.py` had come to be refused for being short. As it advised, the row now has its last cell, and the test names the cause.
+
+## Disks that all go back, and a dead leader's message
+
+The simulator's `outdate_disks` puts all three disks back to before the witness, which a takeover must notice. In spread seed 2 they went back to position 51, with a witness of 52 and a commit of 53.
+An `Append` of the killed leader then arrived 1.2 s late at a follower's new run, and gave it 52. So the disks reached the witness, and 53 was lost. That is the stated limit of disks that all go back to the witness or later, and no TCP connection outlives both its ends.
+This fault now loses the messages that are under way. All other faults still deliver them to later runs.

@@ -76,3 +76,30 @@ The hosts leave 83 cores, and the tunnels took 6.5 to 8 µs an event. So these m
 4. **A partition's leader pays for every gateway.** With 200,000 events/s its loop ran 70 to 88%. Answering 48 serving processes took 17 of those points, and serving copies of files about 5.
 5. **New stripes took 12 s to open,** against 5 s in 0.6.0. The senders' queue from those seconds never drained.
 6. **The cost follows peers, and not events.** Sixteen partitions took a fifth more CPU than six, and 45,000 messages a second.
+
+## After the first changes
+
+The same machines, six partitions, and 2 million events/s unless stated. Each column is one run, and the hosts withheld 15 to 17% in the mean.
+
+- **A** places each replica on a node of its own, moves no leader to a machine that has just been slow, and judges heirs by the difference of their losses. Closings are spread over time.
+- **B** adds pushed updates of streams, native TLS between nodes, huge pages and quicker loading of new stripes.
+
+| | Before | A | B | B at 3 million |
+|---|---|---|---|---|
+| Saved, million/s | 2.00 | 1.95 | 2.03, with a backlog | 2.32; a generator was 27 s late |
+| Freshness, typical; slowest 1%, in s | About 12; 15 | 0.75; 2.7 | 0.91; 3.6 | No score |
+| Events for each CPU-second | 62,000 | 63,000 | 68,000 | |
+| Half of the logs; 90%; the last, mean ms | 66; 110; 194 | 57; 86; 166 | 50; 73; 168 | 70; 137; 250 |
+| A stream's fetch on half of the machines, ms | 49 | 44 | 15 | 28 |
+| Loops of partitions' leaders ran, % | 62 | 57 | 55 | 62 |
+| The tail's causes: a slower machine; more work, % | 40; 50 | 67; 18 | **90;** 2 | 68; 11 |
+| New stripes opened after, s | 12 | 8 | 7 | 5 |
+
+Nine tenths of the logs got a third quicker, **and the last did not.** In B it was one stripe's leader for nearly the whole minute, with 45 to 58% withheld and a warm heir on a half-idle machine.
+
+- **Saturation banned the handover.** No handover was made between two saturated machines. A machine counted as saturated from under 40% of free cores, until 55% had been free for 20 s. The cold start pushed these under the first, and they usually have 45 to 55%.
+  I inferred this from the third folds, which the same state drops. At 3 million most logs had lost theirs.
+- **Logs were handed back to slow machines** after 4 to 10 s, since a node that leads nothing loses little. Where the stand-in has no other log, that gains nothing.
+- In A, one partition's leaders changed 11 times around a closing, and its windows took 39 s to become exact. Each new leader's step began by rebuilding its fold.
+
+Leaders wrote 37 to 48 entries a second, and not one for each of the 20 turns. I suspected gateways with few senders, which don't wait for the common turn. But a third of all turns begin over 20 ms late, so the second entry would stay. I changed nothing there.

@@ -74,9 +74,14 @@ class Faults:
         """All of a partition's disks go back, or come back empty, to before what the metadata store has witnessed."""
         world, number = self.world, self.random.choice(list(self.world.routes))
         old = disasters.images_of(world, number)
+
+        def go_back(_):
+            world.drainings += 1  # A dead leader's message could take the disks up to the witness again.
+            return disasters.some_emptied(world, old)
+
         await self._a_while()
         if disasters.witnessed_beyond(world, number, old):
-            await self._harm_several(number, lambda _: disasters.some_emptied(world, old))
+            await self._harm_several(number, go_back)
 
     async def flip_two_logs(self, _):
         """One follower falls behind, and then a bit flips in each of the other two logs."""

@@ -34,6 +34,8 @@ class World:
         """Whether steps leave old late records to later steps."""
         self.meta_down = self.meta_full = False
         self.cuts = set()
+        self.drainings = 0
+        """Raising it loses all messages that are under way."""
         self.skew_ms, self.monotonic_jumps_s, self.trusted_ms = {}, {}, 0
         self.documents = {}
         self.plans = Placements({number: self.random_plan(number) for number in range(self.settings.partitions)})
@@ -88,9 +90,9 @@ class World:
     def deliver(self, sender, receiver, action, may_repeat=False):
         """Messages get lost, delayed, reordered and repeated, and may reach a later run of the receiver."""
 
-        def arrive():
+        def arrive(drainings=self.drainings):
             process = self.processes[receiver]
-            if process.alive:
+            if process.alive and drainings == self.drainings:
                 self.loop.call_soon(lambda: process.alive and action(process), context=process.context)
 
         for _ in range(1 + (may_repeat and self.random.random() < self.loss)):
