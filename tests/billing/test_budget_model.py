@@ -433,21 +433,19 @@ def test_after_a_recount_new_events_go_first_and_as_of_waits_for_all(tmp_path: P
 
 async def test_a_read_of_spend_between_two_looks_does_not_stand_for_the_next(tmp_path: Path, monkeypatch) -> None:
     """Bug 1681: the click was announced one look late."""
-    world, now, tick = World(tmp_path, 0), [100.0], asyncio.Event()
+    world, now = World(tmp_path, 0), [100.1]
     Client(world, "a1", "UTC", cpc="1").budget("c1", "total", "1", START)
-    tracker, sleep = Pacer(world)._tracker, asyncio.sleep
+    pacer = Pacer(world)
     monkeypatch.setattr(leader, "time", SimpleNamespace(monotonic=lambda: now[0]))
-    monkeypatch.setattr(leader, "until_next", lambda _: 0.5)
-    monkeypatch.setattr(leader, "asyncio", SimpleNamespace(sleep=lambda s: tick.wait() if s == 0.5 else sleep(0)))
+    monkeypatch.setattr(leader, "until_next", lambda every: -now[0] % every)
     with leading(world):
-        waiting = asyncio.create_task(tracker.read_states(ReadStates(0, (0, 0))))
-        await sleep(0)
-        now[0] += 0.1
-        await tracker.read(ReadSpend(0, None, None))
+        await pacer._tracker.read(ReadSpend(0, None, None))
         clicks(world, "c1", world.now // MINUTE_MS)
-        now[0] += 0.4
-        tick.set()
-        assert b"spent" in (await waiting).states.first
+        pacer.jobs = 0
+        for now[0] in 100.51, 100.6:  # Two gateways share the look, and its one job.
+            answer = await pacer._tracker.read_states(ReadStates(0, (0, 0)))
+            assert b"spent" in answer.states.first and pacer.jobs == 1
+        assert (answer.waited_s, answer.next_s) == pytest.approx((-0.09, 0.4))
 
 
 def test_a_late_event_from_before_yesterday_spends_a_total_budget_on_the_stream(tmp_path: Path) -> None:

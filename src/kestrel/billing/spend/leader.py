@@ -1,4 +1,4 @@
-"""The leader's side of spend. Each answer comes from a snapshot that was taken after its request arrived."""
+"""The leader's side of spend. It takes a snapshot after a request for spend, and at each tick of the stream."""
 
 from __future__ import annotations
 
@@ -121,13 +121,12 @@ class Tracker:
     async def read_states(self, request: ReadStates) -> States:
         asked = time.monotonic()
         source.check_open(self._node)
-        if wait_s := until_next(LOOK_EVERY_S) if request.seen else 0:
-            await asyncio.sleep(wait_s)
-        due = asked + max(0, wait_s - _EARLY_S)
+        due = asked + min(0, until_next(LOOK_EVERY_S) - LOOK_EVERY_S) - _EARLY_S if request.seen else asked
         if not has_any_budgets(self._node.leading(request.partition).timeline):
             began, partition = time.monotonic(), await source.confirmed(self._node, request.partition)
             if not has_any_budgets(partition.timeline):
-                return States(source.watermark(partition), began - asked, (0, 0), self._outbox.offer("", _NO_STATES))
+                nothing = self._outbox.offer("", _NO_STATES)
+                return States(source.watermark(partition), began - asked, (0, 0), nothing, until_next(LOOK_EVERY_S))
         async with self._turn:
             look, written = await with_new_snapshots(lambda: self._write(request, due))
             self._states[request.seen] = written
@@ -135,8 +134,8 @@ class Tracker:
             self._is_catching_up = True
             self._node.spawn(self._catch_up(request.partition))
         assert self._whole
-        mark, began = self._whole
-        return States(mark, began - asked, written.version, self._outbox.offer("", written.advertisers))
+        (mark, began), states = self._whole, self._outbox.offer("", written.advertisers)
+        return States(mark, began - asked, written.version, states, until_next(LOOK_EVERY_S))
 
     async def _catch_up(self, partition: int) -> None:
         """Uses the time until the next look. That one meets any error again, and reports it."""

@@ -57,7 +57,7 @@ class Spend(Struct, frozen=True):
 @levels.since(7)
 @topic(0x6F2A84D7)
 class ReadStates(Struct, frozen=True):
-    """It is answered at the leader's next look at its budgets."""
+    """A look that began at the leader's last tick, or later, answers it. A gateway's first gets a new one."""
 
     partition: int
     seen: tuple[int, int] | None
@@ -77,6 +77,8 @@ class States(Struct, frozen=True):
     """The sheet, and its update."""
     states: Document
     """In MessagePack: those that have changed if the sheet is the one that was seen, or else all that are not open."""
+    next_s: float
+    """Until the next tick. The gateway waits for it, since a call that waited would have its leader checked."""
 
 
 @levels.since(7)

@@ -126,6 +126,7 @@ class Hub:
             self._changes |= {(each.advertiser, each.campaign): each for each in changes}
             if changes or self._joining:
                 self._woken.set()
+            await asyncio.sleep(answer.next_s)
 
     async def _send(self, is_beat: bool) -> None:
         """What each message says is settled before the first is written, since answers arrive between the turns."""
