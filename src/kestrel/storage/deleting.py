@@ -19,7 +19,8 @@ from kestrel.storage import disk
 SLICE_BYTES = 4 * limits.MIB
 RESTS_FOR_EACH_SLICE, LEAST_REST_S, LONGEST_REST_S = 4, 0.005, 0.04
 """After a slice, the disk gets this many times as long for other work."""
-MOST_WAITING = 64
+MOST_WAITING = 256
+"""Each keeps a descriptor. One merge can replace 128 archives."""
 SPARE_SHARE = 8
 """The files that wait take up at most this fraction of the room that is left."""
 
