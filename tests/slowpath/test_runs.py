@@ -197,3 +197,15 @@ def test_no_flipped_bit_gives_a_wrong_verdict(tmp_path: Path) -> None:
         except DamagedRun:
             noticed += 1
     assert noticed > 20
+
+
+def test_a_fold_that_was_set_aside_seals_nothing_until_it_has_stepped_again(tmp_path: Path) -> None:
+    world = World(tmp_path)
+    for number in range(2):
+        world.send(*(event(f"{number}-{each}", world.now_ms // MINUTE_MS) for each in range(20)))
+        world.step()
+        timeline = world.timeline
+        sealing = step.Sealing(0, 0, timeline.archived, 0, 1, timeline.exact_until, timeline.schedule)
+        assert seal_ids(world.store, sealing)
+        step.set_aside(world.store, 0)
+        assert seal_ids(world.store, sealing) is None

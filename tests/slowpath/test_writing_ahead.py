@@ -10,6 +10,8 @@ from kestrel.settings import MINUTE_MS
 from kestrel.slowpath import imported, step
 from tests.slowpath.world import World, event
 
+KINDS = "impression", "click"
+
 
 def send_some(world, random):
     """Most are late, and some repeat an id of a minute nearby."""
@@ -39,14 +41,38 @@ def write_ahead(world, random):
     return parts
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_any_mix_of_dropped_steps_and_changes_of_worker_counts_each_event_once(tmp_path, monkeypatch, seed):
+def test_a_worker_that_has_missed_steps_reads_only_those(tmp_path, monkeypatch):
+    world, first, second = World(tmp_path), {}, {}
+    now = world.now_ms // MINUTE_MS
+    for number, worker in enumerate([first, first, second, first]):
+        monkeypatch.setattr(step, "_rolling", worker)
+        if number == 3:
+            monkeypatch.setattr(step, "restore_fold", None)
+        world.send(*(event(f"e{earlier}", now, kind) for earlier in range(number + 1) for kind in KINDS))
+        world.step()
+    world.wait(5)
+    world.settle()
+    world.check()
+
+
+def test_a_fold_from_before_the_first_file_is_not_brought_up_to_date(tmp_path, monkeypatch):
+    """The archives may be those of a restore."""
+    world, first, second = World(tmp_path), {}, {}
+    monkeypatch.setattr(step, "skip_over", None)
+    for number, worker in enumerate([first, second, first]):
+        monkeypatch.setattr(step, "_rolling", worker)
+        world.send(event(f"e{number}", world.now_ms // MINUTE_MS))
+        world.step()
+
+
+@pytest.mark.parametrize(("seed", "changing"), [*((seed, 0.2) for seed in range(4)), (4, 0.7), (5, 0.7)])
+def test_any_mix_of_dropped_steps_and_changes_of_worker_counts_each_event_once(tmp_path, monkeypatch, seed, changing):
     random, workers = Random(seed), [{}, {}]
     monkeypatch.setattr(imported, "LEVELS", random.choice([imported.LEVELS, (8, 16, 32)]))
     monkeypatch.setattr(imported, "IDLE_MINUTES", random.choice([3, 1000]))
     world = World(tmp_path)
     for _ in range(25):
-        if random.random() < 0.2:
+        if random.random() < changing:
             workers.reverse()
         monkeypatch.setattr(step, "_rolling", workers[0])
         for _ in range(random.randrange(4)):

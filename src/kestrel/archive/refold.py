@@ -79,6 +79,14 @@ def restore_ids(
     _remember(fold, _own_readings(store, fold, files, closed_until, runs, lineage, through), is_wanted)
 
 
+def skip_over(store: FileStore, fold: Fold, own: Sequence[FileRef], closed_until: int, gap: tuple[int, int]) -> int:
+    """Gives a fold the ids, but not the counts, of the positions (after, through]. Returns where their minutes end."""
+    parts = (selection := Selection(_recent(fold, closed_until), *gap)).parts(store, own)
+    expected = max([sum(part.group.rows for part in parts), *(run.ids for run in fold.ids.runs[:1])])
+    _remember(fold, [_Reading(selection, parts, None, expected)], _always)
+    return max((part.group.end for part in parts), default=0)
+
+
 def inherit_runs(
     store: FileStore, fold: Fold, files: Sequence[FileRef], lineage: Lineage, after: int, loaded: Sequence[Gap] = ()
 ) -> list[Gap]:

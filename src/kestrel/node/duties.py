@@ -22,8 +22,8 @@ from kestrel.partition.home import Home
 from kestrel.partition.screen import run_job
 from kestrel.slowpath import relisting, salvaging
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
+from kestrel.slowpath.keeping import keeping_fold
 from kestrel.slowpath.patience import Patience
-from kestrel.slowpath.step import forget_partition
 from kestrel.sources.stored import OldSources
 from kestrel.stripes import compacting, recounting, resizing
 from kestrel.stripes.gathering import Gatherer
@@ -43,14 +43,12 @@ S = TypeVar("S", bound="Shard")
 
 
 async def lead(node: Node, partition: Shard) -> None:
-    try:
+    with keeping_fold(node, partition):
         if isinstance(partition, Home):
             await _lead_home(node, partition)
         else:  # Otherwise a stripe only answers its home.
             await _reach_level(node, partition)
             await asyncio.Future()
-    finally:
-        node.workers.notify("step", forget_partition, partition.number)
 
 
 async def _lead_home(node: Node, partition: Home) -> None:

@@ -17,7 +17,7 @@ from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.archive.layout import write_archive
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer, Records
-from kestrel.archive.refold import NEVER_SPREAD, adopt_runs, restore_fold
+from kestrel.archive.refold import NEVER_SPREAD, adopt_runs, restore_fold, skip_over
 from kestrel.archive.runs import discard_run, write_run
 from kestrel.archive.scan import Part, Selection
 from kestrel.archive.schema import EVENT_FIELDS
@@ -207,6 +207,10 @@ class _Rolling:
     basis: tuple[int, bool]
     """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
     imported: Imported
+    terms: object = None
+    """The `_terms` of its last step."""
+    is_aside: bool = False
+    """Another leader may have done its last step again, under another `basis`. So it seals only after the next."""
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
     duplicates: Integers = field(default_factory=lambda: np.empty(0, np.int64))
@@ -225,12 +229,17 @@ def forget_partition(store: FileStore, partition: int) -> None:
     _rolling.pop((store.root, partition), None)
 
 
+def set_aside(store: FileStore, partition: int) -> None:
+    if state := _rolling.get((store.root, partition)):
+        state.is_aside, state.waiting = True, {}
+
+
 def run_step(store: FileStore, step: Step) -> Cutover:
     """If the result's `through` is below the step's, it stopped early and closes nothing. It is safe to run again."""
     earlier = Selection().parts(store, [step.deferred.file]) if step.deferred else []
     # Taken out while it changes, so that a fold which fails halfway is never used again.
     state = _resume(store, step, _rolling.pop((store.root, step.partition), None))
-    state.fold.ids.settings = step.settings
+    state.fold.ids.settings, state.terms, state.is_aside = step.settings, _terms(step), False
     if state.epoch != (in_force := step.schedule[-1][1].number):
         counted_until = [minute + 1 for minute, _, _ in state.fold.counter.changed()]
         state.epoch, state.outdated_until = in_force, max([state.outdated_until, *counted_until])
@@ -310,7 +319,7 @@ class Sealing(Struct, frozen=True):
 
 def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
     state = _rolling.get((store.root, job.partition))
-    if state is None or state.through != job.through:
+    if state is None or state.is_aside or state.through != job.through:
         return None
     state.fold.forget(job.closed_until)
     scope = (job.after, job.through), range(job.since, job.until), max(job.closed_until, state.outdated_until)
@@ -387,10 +396,30 @@ def _older_minutes(step: Step, records: Records) -> tuple[int, ...]:
     return Minutes.of(old).widen(margin).edges if step.files_since and len(old) else ()
 
 
+def _terms(step: Step) -> object:
+    """While these stay, the log's own archives have all that a fold has missed, and it is of one generation.
+
+    A restore brings archives of earlier positions, but only to a partition that has no file.
+    """
+    lineage, has_files = step.lineage, any(file.version for file in step.files)
+    return has_files and (step.closed_until, step.switched, step.settings, lineage.opened, lineage.takes_impressions)
+
+
+def _catch_up(store: FileStore, step: Step, state: _Rolling) -> None:
+    """With the steps that another leader has taken. Their minutes are counted from the archive when they close."""
+    own = [file for file in step.files if file.share == step.lineage.share]
+    end = skip_over(store, state.fold, own, step.closed_until, (state.through, step.after))
+    state.through, state.starts, state.outdated_until = step.after, [], max(state.outdated_until, end)
+    state.imported = Imported(step.lineage.share, step.after, step.closed_until)
+
+
 def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     basis = step.refolded, step.may_lack_events
     # A broken stripe may have lost further events since its last step.
     state = state if state and state.basis == basis and not step.may_lack_events else None
+    has_same_terms = state and state.terms and state.terms == _terms(step)
+    if state and has_same_terms and state.through < step.after and not (step.absent or step.deferred):
+        _catch_up(store, step, state)
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)

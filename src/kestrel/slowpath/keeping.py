@@ -1,0 +1,39 @@
+"""A leader that has handed over often leads again within seconds. Until then, its worker keeps the log's fold.
+
+A new fold would read up to a minute of the archive, while the steps of all the partition's shards wait.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from weakref import WeakKeyDictionary
+
+from kestrel.log.route import Loss
+from kestrel.partition.shard import Shard
+from kestrel.slowpath.host import Host
+from kestrel.slowpath.step import forget_partition, set_aside
+
+KEPT_S = 45.0
+
+_led_after = WeakKeyDictionary[Shard, Loss | None]()
+"""The last loss that each replica knew of when it led. After another, its fold may have events that the log has not."""
+
+
+@contextmanager
+def keeping_fold(node: Host, shard: Shard) -> Iterator[None]:
+    """For as long as the replica leads."""
+    number, loss = shard.number, shard.replica.route.loss
+
+    def forget_unless_leading() -> None:
+        if not ((present := node.replication.partitions.get(number)) and present.leading):
+            node.workers.notify("step", forget_partition, number)
+
+    if shard not in _led_after or _led_after[shard] != loss:
+        node.workers.notify("step", forget_partition, number)
+    _led_after[shard] = loss
+    try:
+        yield
+    finally:
+        node.workers.notify("step", set_aside, number)
+        is_open = node.replication.partitions.get(number) is shard
+        asyncio.get_running_loop().call_later(KEPT_S * is_open, forget_unless_leading)
