@@ -301,6 +301,9 @@ class Background:
         if lacking := tuple(ref.name for ref in refs if not self._jobs_store.has(ref)):
             raise Unfetchable(f"no node has {lacking}", lacking)
 
+    def is_coming_slowly(self, ref):
+        return False
+
     def lost(self, partition):
         return [
             name

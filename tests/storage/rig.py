@@ -38,7 +38,7 @@ class Rig:
         for name in names:
             network = Network(name, "secret", self._resolve)
             node = SimpleNamespace(name=name, network=network, partitions={}, wal=SimpleNamespace(full=False))
-            node.wal.free_bytes = 1 << 40
+            node.wal.free_bytes, node.wal.sync_seconds = 1 << 40, 0.0
             node.config = SimpleNamespace(dir=self.folder / name, archive="", moved_from="")
             node.view = node.control = node.pacer = self
             node.leaders = SimpleNamespace(call=lambda partition, *call, network=network: network.call("a", *call))

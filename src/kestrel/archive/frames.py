@@ -44,9 +44,9 @@ def check_format(path: Source, found: int, *known: int) -> None:
 
 
 class FrameWriter:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, stays_in_cache: bool = False) -> None:
         self._file = path.open("wb", buffering=_WRITE_BYTES)
-        self._writeback = Writeback(self._file.fileno())
+        self._reach = (lambda _: None) if stays_in_cache else Writeback(self._file.fileno()).reach
         self.offset = 0
 
     def __enter__(self) -> Self:
@@ -58,19 +58,19 @@ class FrameWriter:
     def write(self, data: bytes | memoryview) -> Extent:
         offset = self.offset
         self.offset += self._file.write(data) + self._file.write(xxh3_64_digest(data))
-        self._writeback.reach(self.offset)
+        self._reach(self.offset)
         return offset, len(data)
 
     def write_all(self, frames: Sequence[bytes | memoryview]) -> None:
         """For many small ones, whose calls would cost more than their bytes."""
         self.offset += self._file.write(b"".join(chain(*zip(frames, map(xxh3_64_digest, frames), strict=True))))
-        self._writeback.reach(self.offset)
+        self._reach(self.offset)
 
     def copy(self, source: "FrameReader", offset: int, size: int) -> int:
         """Some whole frames, as they are. Returns their new offset."""
         start = self.offset
         self.offset += self._file.write(source.unchecked(offset, size))
-        self._writeback.reach(self.offset)
+        self._reach(self.offset)
         return start
 
     def finish(self, header: bytes, magic: bytes, version: int) -> None:

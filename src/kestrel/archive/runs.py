@@ -25,6 +25,7 @@ from kestrel.limits import MIB
 from kestrel.settings import END_OF_TIME
 from kestrel.storage import disk
 from kestrel.storage.store import DamagedFile, FileStore
+from kestrel.storage.writeback import trickle
 from kestrel.timeline.files import RUN_SUFFIX, RunRef
 
 logger = logging.getLogger(__name__)
@@ -35,6 +36,8 @@ SHELF_FORMAT = 2
 """Format 1, with packed rows of views."""
 LEAST_IDS = 2**18
 """Fewer stay in memory, and go into a later run."""
+TRICKLED_IDS, TRICKLE_S = 2**20, 25.0
+"""A larger run is published from the page cache, and reaches the disk over that time. All runs come at a closing."""
 _PAGES_AT_ONCE = 128
 
 
@@ -61,11 +64,11 @@ def write_run(
     """The fold must be at the end of the positions (after, through], and its counts right from that minute on."""
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
-    name, path = store.new(partition, RUN_SUFFIX)
+    (name, path), is_large = store.new(partition, RUN_SUFFIX), contents.ids >= TRICKLED_IDS
     table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
-        with FrameWriter(path) as file:
+        with FrameWriter(path, stays_in_cache=is_large) as file:
             pages = list(contents.pages)
             offsets = np.cumsum([0, *(len(page) + CHECKSUM_BYTES for page in pages)], dtype="<i8")
             for first in range(0, len(pages), _PAGES_AT_ONCE):
@@ -80,10 +83,13 @@ def write_run(
             header = _Header(contents.width, file.write(offsets.tobytes()), pieces, counts, epochs, shelf)
             file.finish(msgspec.msgpack.encode(header), MAGIC, SHELF_FORMAT if shelf else FORMAT)
         extent = contents.ids, contents.start, contents.end
-        ref = store.seal(name, "index", *extent, first=positions[0] + 1, last=positions[1])
+        finish = store.describe if is_large else store.seal
+        ref = finish(name, "index", *extent, first=positions[0] + 1, last=positions[1])
     except OSError:
         path.unlink(missing_ok=True)
         raise
+    if is_large:
+        trickle(path, TRICKLE_S)
     return RunRef(ref, generations.start, generations.stop)
 
 

@@ -100,7 +100,10 @@ class _Table:
         other.start, other.end = min(other.start, self.start), max(other.end, self.end)
         self._moved += len(entries)
         if not self.held:  # As a spare it will mostly need few of these pages.
-            self.entries, self.count, self._moved = zeros(len(self.entries), huge_pages=False), 0, 0
+            self.release_entries()
+
+    def release_entries(self) -> None:
+        self.entries, self.count, self._moved = zeros(len(self.entries), huge_pages=False), 0, 0
 
     def layout(self) -> tuple[Bytes, Bytes, int, int, int]:
         return self.slots, self.entries, self.size, self.capacity, self.count
@@ -327,6 +330,10 @@ class Ids:
         if replaced := [table for table in self._tables if table.generation in run.generations]:
             self._tables = [table for table in self._tables if table not in replaced]
             self._spare = [table for table in replaced if table.generation + 1 == self._generation][:2]
+            largest = max((table.capacity for table in self._tables), default=0)
+            for table in self._spare:
+                if _PREPARED_FROM_IDS <= table.capacity < 2 * largest:  # It has come too late for this generation.
+                    table.release_entries()
         runs = [run] if run.end > self._floor else []
         for each in self.runs:
             if each.generations == run.generations:

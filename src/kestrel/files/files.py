@@ -119,6 +119,10 @@ class Files:
             withheld = [failure for failure in failures.values() if isinstance(failure, Withheld)]
             raise (Withheld if withheld else Unfetchable)(str((*withheld, *failures.values())[0]), tuple(failures))
 
+    def is_coming_slowly(self, ref: FileRef) -> bool:
+        """A `fetch` would speed it up."""
+        return self.transfers.is_spreading(ref)
+
     async def read_range(self, ref: FileRef, offset: int, size: int) -> bytes:
         """Unverified bytes from any holder, for a reader that checks each page."""
         ref, end = self.holdings.ref(ref.name) or ref, offset + size

@@ -51,7 +51,9 @@ VERIFIED_S = 180.0
 _WORTH_REMEMBERING_BYTES = 16 * MIB
 """A copy this large is not read again for a `Store` so soon after the last. A move would read each copy twice."""
 _SHUN_S = 60.0
-_LONGEST_NAP_S = 0.25
+BUSY_SYNC_S = 0.01
+"""If the log's syncs take this long, a copy that may be spread out takes all of its time."""
+_LEAST_SPREAD, _LONGEST_NAP_S = 0.15, 0.25
 _EQUALLY_NEAR_S = 0.005
 """A source in a nearer region is asked first. The zones of one region share the work."""
 _SLOWEST_BYTES_PER_S = MIB // 2
@@ -115,11 +117,15 @@ class _Download:
     """Those not yet tried. A caller that joins adds the ones that it knows of."""
     task: asyncio.Task[KestrelError | None]
     spread_s: float
-    """Its chunks are asked for evenly over this time. The caller in the greatest hurry decides."""
-    began: float
+    """The longest time over which its chunks are spread. The caller in the greatest hurry decides."""
+    next_at: float = 0.0
 
-    def early_s(self, share: float) -> float:
-        return max(0.0, self.began + share * self.spread_s - time.monotonic())
+    async def await_chunk(self, share: float, sync_s: float) -> None:
+        """The slower the log's syncs are, the longer the next chunk will wait."""
+        while self.spread_s and (early_s := self.next_at - time.monotonic()) > 0:
+            await asyncio.sleep(min(early_s, _LONGEST_NAP_S))
+        pace = max(_LEAST_SPREAD, min(1.0, sync_s / BUSY_SYNC_S))
+        self.next_at = time.monotonic() + share * pace * self.spread_s
 
 
 class Transfers:
@@ -233,6 +239,9 @@ class Transfers:
         """Copies that can wait stop well before the disk is so full that the node would refuse events."""
         return not self._node.wal.full and self._node.wal.free_bytes - size >= 2 * FREE_DISK_BYTES
 
+    def is_spreading(self, ref: FileRef) -> bool:
+        return ref.name in self._downloads and self._downloads[ref.name].spread_s > 0
+
     def cancel(self) -> None:
         for download in self._downloads.values():
             download.task.cancel()
@@ -258,7 +267,7 @@ class Transfers:
         # One that is spread out would only keep others from their turns.
         turn = contextlib.nullcontext() if spread_s else self._turns[urgency]
         task = asyncio.create_task(self._try_sources(ref, urgency, sources, turn))
-        download = _Download(urgency, sources, task, spread_s, time.monotonic())
+        download = _Download(urgency, sources, task, spread_s)
         download.task.add_done_callback(forget)
         self._downloads[ref.name] = download
         return download
@@ -441,8 +450,8 @@ class Transfers:
     async def _await_turn(self, ref: FileRef, urgency: Urgency, size: int, offset: int) -> None:
         if urgency is not Urgency.NOW and not self.has_room(ref.size - offset):
             raise Overloaded(f"the disk of node {self._node.name} is nearly full")
-        while (download := self._downloads.get(ref.name)) and (early_s := download.early_s(offset / max(1, ref.size))):
-            await asyncio.sleep(min(early_s, _LONGEST_NAP_S))
+        if (download := self._downloads.get(ref.name)) and download.spread_s:
+            await download.await_chunk(size / max(size, ref.size), self._node.wal.sync_seconds)
         await self.pace(urgency, min(size, ref.size - offset))
 
     async def _pull(self, source: str, ref: FileRef, urgency: Urgency, size: int, offset: int) -> memoryview:

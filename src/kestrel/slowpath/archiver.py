@@ -13,6 +13,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from kestrel.errors import Damaged, Unavailable
+from kestrel.fastpath.runs import fetch_runs
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.shard import Shard
@@ -73,7 +74,9 @@ class LocalArchiver:
 
     async def write_part(self, step: Step) -> Cutover:
         """The caller holds `Shard.stepping`. This node is the files' only holder."""
-        timeline, archived = self.shard.timeline, self.shard.timeline.archived
+        timeline, archived, files = self.shard.timeline, self.shard.timeline.archived, self.node.files
+        if coming := [run for run in step.runs if files.is_coming_slowly(run.file)]:  # A new leader's fold needs them.
+            await fetch_runs(files.fetch, files.store, coming, self.shard.replica.route.nodes)
         run = partial(self.node.workers.run, "step", run_step, replace(step, loaded=self.shard.state.take_keys()))
         try:
             cutover = await self.patience.run(run, lambda: bool(timeline.closings) and timeline.closes_by_time)

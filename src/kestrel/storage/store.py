@@ -152,7 +152,10 @@ class FileStore:
         path = self.path(name)
         disk.sync_path(path)
         disk.sync_path(path.parent)
-        return FileRef(name, kind, path.stat().st_size, self.checksum(name), rows, start, end, **fields)
+        return self.describe(name, kind, rows, start, end, **fields)
+
+    def describe(self, name: str, kind: FileKind, rows: int, start: int, end: int, **fields: Any) -> FileRef:
+        return FileRef(name, kind, self.path(name).stat().st_size, self.checksum(name), rows, start, end, **fields)
 
     def checksum(self, name: str) -> bytes:
         digest = Checksum()

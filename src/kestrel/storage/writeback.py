@@ -3,6 +3,10 @@
 import ctypes
 import errno
 import os
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
 
 from kestrel.limits import MIB
 
@@ -30,3 +34,18 @@ class Writeback:
         failed = _sync_file_range(self._descriptor, offset, SLICE_BYTES, action)
         if failed and (number := ctypes.get_errno()) not in _UNSUPPORTED:
             raise OSError(number, os.strerror(number))
+
+
+def trickle(path: Path, seconds: float) -> None:
+    """Sends a finished file to the disk over that time, on a thread. Only for one that need not outlast a power cut."""
+
+    def send() -> None:
+        with suppress(OSError), path.open("rb") as file:
+            writeback, size = Writeback(file.fileno()), os.fstat(file.fileno()).st_size
+            for sent in range(SLICE_BYTES, size + 1, SLICE_BYTES):
+                writeback.reach(sent)
+                time.sleep(seconds * SLICE_BYTES / size)
+            os.fsync(file.fileno())
+
+    with suppress(RuntimeError):  # Linux then writes it within about half a minute.
+        threading.Thread(target=send, name="trickle", daemon=True).start()
