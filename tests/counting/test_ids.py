@@ -54,17 +54,18 @@ def test_no_batch_clears_a_whole_table(monkeypatch, batch):
     assert ids.memory_bytes > 50 << 20 and max(cleared) <= 10 << 20
 
 
-def test_steady_generations_take_under_30_bytes_an_id():
+@pytest.mark.parametrize(("run_after_s", "most_bytes"), [(3, 30), (35, 47)])
+def test_steady_generations_take_few_bytes_an_id(run_after_s, most_bytes):
     random, ids, peaks = np.random.default_rng(6), Ids(Settings()), [0] * 5
     ids.forget(MINUTE - 16)
     for generation in range(len(peaks)):
         ids.forget(MINUTE - 15 + generation)
         for second in range(60):
-            if second == 3:  # The run of the earlier generations arrives. Its own ids are of no concern here.
+            if second == run_after_s:  # The earlier generations' run arrives. Its own ids are of no concern here.
                 ids.adopt(Run(Path(), -1, range(MINUTE - 10 + generation), 0, 0, 0, 0, (zeros(0),) * 2, np.zeros(0)))
             ids.mark_keys(fresh_keys(random, 10_000), np.full(10_000, MINUTE + generation))
             peaks[generation] = max(peaks[generation], ids.memory_bytes)
-    assert 20 * 600_000 < peaks[-1] < 30 * 600_000
+    assert 20 * 600_000 < peaks[-1] < most_bytes * 600_000
 
 
 def test_memory_returns_after_a_burst():

@@ -14,8 +14,12 @@ class Replica:
 
 
 async def test_the_fold_goes_after_a_loss_with_a_new_replica_and_in_time(monkeypatch):
+    def notify(lane, job, number):
+        if job is step.forget_partition:
+            forgotten.append(number)
+
     shard, forgotten = Replica(), []
-    workers, partitions = SimpleNamespace(notify=lambda _, job, number: job is step.forget_partition and forgotten.append(number)), {0: shard}
+    workers, partitions = SimpleNamespace(notify=notify), {0: shard}
     node = SimpleNamespace(workers=workers, replication=SimpleNamespace(partitions=partitions))
 
     def forgets_on_leading(replica):

@@ -96,7 +96,7 @@ def write_run(
 def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = False) -> Run | None:
     """Reads its filters. None if there is no sound copy.
 
-    The filters and the other runs leave the page cache. A run that was just written here keeps its pages for followers.
+    The other runs leave the page cache. This one stays until the next, since followers may be fetching it.
     """
     path = store.path(ref.file.name)
     try:
@@ -113,7 +113,6 @@ def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = 
     weakref.finalize(run, os.close, descriptor)
     with contextlib.suppress(OSError):
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-        disk.uncache(descriptor, int(offsets[-1]))
         for each in others:
             disk.uncache(each.descriptor)
     return run
