@@ -1,8 +1,9 @@
 """Measures the questions about the whole network on real nodes.
 
-python -m benchmarks.network load --scale 1 --readers 10   # streams and ranges, beside `kestrel bench`
-python -m benchmarks.network load --scale 1 --readers 0    # the same load without them, for comparison
-python -m benchmarks.network scans --events 2e7            # breakdowns, against DuckDB on the same archive
+python -m benchmarks.network load --tls            # streams and ranges, beside `kestrel bench`
+python -m benchmarks.network scans --events 2e7    # breakdowns, against DuckDB on the same archive
+
+The readers of the stream come and go every 20 s. So two minutes have each part of a minute with them and without.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -24,11 +26,13 @@ import psutil
 
 from kestrel.bench.cluster import LocalCluster, local_cluster
 from kestrel.bench.events import EventSource, Shape
+from kestrel.bench.tls import certify_loopback
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Request
 from kestrel.times import now_ms
 
 MINUTE, DAY = 60_000, 86_400_000
+TURN_S = 20
 COUNTRIES = [first + second for first in "ABCDEFGH" for second in "ABCDEFGHIJKLMNOP"]
 
 
@@ -68,9 +72,10 @@ class Watcher:
         return time.monotonic() - began
 
 
-async def probe(client: AsyncClient, watchers: list[Watcher], waits: list[float]) -> None:
+async def probe(
+    client: AsyncClient, watchers: list[Watcher], waits: list[float], sent: dict[str, int], end: float
+) -> None:
     """Ten a second, each in a future minute that has no other events. The Nth is timed until a stream shows N there."""
-    sent: dict[str, int] = {}
 
     async def one(due: float) -> None:
         minute = (now_ms() + 110_000) // MINUTE * MINUTE
@@ -82,10 +87,24 @@ async def probe(client: AsyncClient, watchers: list[Watcher], waits: list[float]
 
     due = time.monotonic()
     async with asyncio.TaskGroup() as probes:
-        while True:
-            due += random.expovariate(10)
+        while (due := due + random.expovariate(10)) < end:
             await asyncio.sleep(due - time.monotonic())
             probes.create_task(one(due))
+
+
+async def read_in_turns(
+    own: AsyncClient, clients: list[AsyncClient], watchers: list[Watcher], waits: list[float]
+) -> None:
+    """The readers are there in the first turn, the third and so on. Their coming and going falls within those."""
+    sent, began = dict[str, int](), time.monotonic()
+    for end in count(began + TURN_S, 2 * TURN_S):
+        pairs = enumerate(zip(watchers, clients, strict=True))
+        tasks = [asyncio.create_task(each.watch(client, 100 * (at % 2))) for at, (each, client) in pairs]
+        await asyncio.sleep(2)
+        await probe(own, watchers, waits, sent, end - 0.5)
+        for task in tasks:
+            task.result() if task.done() else task.cancel()
+        await asyncio.sleep(end + TURN_S - time.monotonic())
 
 
 async def time_ranges(client: AsyncClient, times: dict[str, list[float]]) -> None:
@@ -101,7 +120,7 @@ async def time_ranges(client: AsyncClient, times: dict[str, list[float]]) -> Non
             query = {"all": "true", "from": end - length, "to": end, "step": step, "top": top}
             await client.transport.call(Request("GET", "/v1/counts", query), 60)  # type: ignore[arg-type]
             times.setdefault(name, []).append(time.monotonic() - began)
-            await asyncio.sleep(1.5)
+            await asyncio.sleep(random.uniform(0.5, 1.5))
 
 
 async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
@@ -116,17 +135,14 @@ async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
     while b"measuring for" not in (line := await bench.stderr.readline()):
         assert line, "the benchmark ended before its load"
     begins = time.mktime(time.strptime(line.split()[-1].decode()[:19], "%Y-%m-%dT%H:%M:%S")) - time.timezone
-    waits, times = list[float](), dict[str, list[float]]()
+    waits, times, ca_file = list[float](), dict[str, list[float]](), os.environ.get("KESTREL_CA_FILE")
     async with contextlib.AsyncExitStack() as stack:
         gateways = [access.gateways[number % len(access.gateways)] for number in range(args.readers + 1)]
-        own, *clients = [await stack.enter_async_context(AsyncClient(each, access.token)) for each in gateways]
-        await asyncio.sleep(begins - time.time() - 5)
-        work = [
-            each.watch(client, 100 * (at % 2)) for at, (each, client) in enumerate(zip(watchers, clients, strict=True))
+        own, *clients = [
+            await stack.enter_async_context(AsyncClient(each, access.token, ca_file=ca_file)) for each in gateways
         ]
-        tasks = [*map(asyncio.create_task, work)]
         await asyncio.sleep(begins - time.time())
-        tasks += map(asyncio.create_task, [probe(own, watchers, waits), time_ranges(own, times)] if watchers else [])
+        tasks = [*map(asyncio.create_task, [read_in_turns(own, clients, watchers, waits), time_ranges(own, times)])]
         done, _ = await asyncio.wait(
             [*tasks, asyncio.create_task(asyncio.sleep(args.seconds))], return_when="FIRST_COMPLETED"
         )
@@ -141,6 +157,9 @@ async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
         print(f"{name}, in s: first {own_times[0]:.3f},", percentiles(own_times))
     figures = json.loads((await bench.communicate())[0])
     print({name: value for name, value in figures.items() if name.startswith(("ok", "fresh", "ack", "saved", "worst"))})
+    for turn, name in enumerate(["with", "without"]):
+        p99s = [row["freshness_p99_ms"] for row in figures["over_time"] if row["second"] // TURN_S % 2 == turn]
+        print(f"the other streams' p99 in each 10 s {name} readers, in ms: {p99s}")
 
 
 class WithFields(EventSource):
@@ -218,15 +237,17 @@ async def main() -> None:
     parser.add_argument("what", choices=["load", "scans"])
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--readers", type=int, default=10, help="every other one follows the top 100")
-    parser.add_argument("--seconds", type=int, default=90)
+    parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--lateness", default="10s")
     parser.add_argument("--events", type=lambda text: int(float(text)), default=20_000_000)
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--port", default="13500")
+    parser.add_argument("--tls", action="store_true", help="for load")
     args, rest = parser.parse_known_args()
     args.bench = rest
     with tempfile.TemporaryDirectory() as folder:
         flags = ["--port", args.port, "--nodes", args.nodes, "--lateness", args.lateness]
+        flags += certify_loopback(Path(folder)) if args.tls else []
         async with local_cluster(Path(folder), flags) as cluster:
             await (under_load if args.what == "load" else scans)(cluster, args)
 

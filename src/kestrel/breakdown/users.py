@@ -96,7 +96,8 @@ def shrink(store: FileStore, folder: Path, slices: Slices, most: int) -> tuple[i
 
 def count(store: FileStore, folder: Path, slices: Slices, width: int, before: Integers) -> Integers:
     """Adds each cell's users to `before`. In place of `other`, a window gets the users of all its cells."""
-    rows, windows = np.zeros_like(before), np.zeros(len(before) // width, np.int64)
+    # `before` has been unpickled, and with that copy of its dtype `np.add.at` would take thirty times as long.
+    rows, windows = np.zeros(len(before), np.int64), np.zeros(len(before) // width, np.int64)
     with _on_disk():
         for number in range(*slices):
             words = np.frombuffer(_take(folder, number), np.int64).copy()
