@@ -98,12 +98,13 @@ async def read_in_turns(
     """The readers are there in the first turn, the third and so on. Their coming and going falls within those."""
     sent, began = dict[str, int](), time.monotonic()
     for end in count(began + TURN_S, 2 * TURN_S):
-        pairs = enumerate(zip(watchers, clients, strict=True))
-        tasks = [asyncio.create_task(each.watch(client, 100 * (at % 2))) for at, (each, client) in pairs]
-        await asyncio.sleep(2)
-        await probe(own, watchers, waits, sent, end - 0.5)
-        for task in tasks:
-            task.result() if task.done() else task.cancel()
+        async with asyncio.TaskGroup() as group:
+            pairs = enumerate(zip(watchers, clients, strict=True))
+            tasks = [group.create_task(each.watch(client, 100 * (at % 2))) for at, (each, client) in pairs]
+            await asyncio.sleep(2)
+            await probe(own, watchers, waits, sent, end - 0.5)
+            for task in tasks:
+                task.cancel()
         await asyncio.sleep(end + TURN_S - time.monotonic())
 
 
@@ -150,11 +151,12 @@ async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
             task.result()
         for task in tasks:
             task.cancel()
+        await asyncio.wait(tasks)
     print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores, {args.readers} readers")
     print("freshness of the network's streams, in s:", percentiles(waits), f"of {len(waits)}")
     print("stale messages:", sum(each.stale for each in watchers))
     for name, own_times in times.items():
-        print(f"{name}, in s: first {own_times[0]:.3f},", percentiles(own_times))
+        print(f"{name}, in s: first {own_times[0]:.3f}, then", percentiles(own_times[1:]), f"of {len(own_times) - 1}")
     figures = json.loads((await bench.communicate())[0])
     print({name: value for name, value in figures.items() if name.startswith(("ok", "fresh", "ack", "saved", "worst"))})
     for turn, name in enumerate(["with", "without"]):

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import groupby, repeat
+from itertools import groupby, pairwise, repeat
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -38,6 +38,8 @@ KEPT_BOUNDS = 2**15
 Piece = tuple[bytes, str | Space, Series]
 """The key prefix of its first advertiser, the rows' space or else their kind, and the rows with their windows."""
 Texts = NDArray[np.object_]
+
+_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Reading(NamedTuple):
@@ -164,9 +166,6 @@ class _Cells(NamedTuple):
     kinds: dict[str | Space, tuple[Series, Integers]]
     """The rows of each kind, and each row's cell: its advertiser's place times `windows`, plus its window."""
 
-    def place(self, cell: int) -> tuple[bytes, int]:
-        return self.prefixes[cell // self.windows], cell % self.windows
-
 
 class _Page:
     """The rows from one advertiser's window up to another's. It lowers `end` for as long as they would overfill it."""
@@ -174,18 +173,24 @@ class _Page:
     def __init__(self, first: tuple[bytes, int], windows: int) -> None:
         self._first, self._windows = first, windows
         self.end: tuple[bytes, int] | None = None
-        self._pieces: defaultdict[str | Space, list[Series]] = defaultdict(list)
+        self._pieces: list[tuple[str | Space, Series]] = []
         self._room = PAGE_ROWS
 
     def add(self, kind: str | Space, rows: Series) -> None:
         if len(rows := self._within(rows)):
-            self._pieces[kind].append(rows.collapse(np.add) if isinstance(kind, Space) else rows)
-            self._room -= len(self._pieces[kind][-1])
+            self._pieces.append((kind, rows := rows.collapse(np.add) if isinstance(kind, Space) else rows))
+            self._room -= len(rows)
             if self._room < 0:
-                self._shorten(self._cells())
+                self._shorten()
 
     def finish(self) -> _Cells:
-        return self._cells() if self._shorten(cells := self._cells()) else cells
+        self._shorten()
+        parts = defaultdict[str | Space, list[Series]](list)
+        for kind, rows in self._pieces:
+            parts[kind].append(rows)
+        joined = [_joined(own, np.add if isinstance(kind, Space) else np.maximum) for kind, own in parts.items()]
+        prefixes, cells = self._cells_of(joined)
+        return _Cells(prefixes, self._windows, dict(zip(parts, zip(joined, cells, strict=True), strict=True)))
 
     def _within(self, rows: Series) -> Series:
         is_wanted = np.ones(len(rows), np.bool_)
@@ -197,33 +202,34 @@ class _Page:
             is_wanted[high:] = False
         return rows.take(is_wanted.nonzero()[0])
 
-    def _cells(self) -> _Cells:
-        joined = {
-            kind: Series.merge(parts, np.add if isinstance(kind, Space) else np.maximum)
-            for kind, parts in self._pieces.items()
-        }
-        self._pieces.update((kind, [rows]) for kind, rows in joined.items())
-        runs = {kind: [*_advertisers_in(rows.keys)] for kind, rows in joined.items()}
-        prefixes = sorted({prefix for own in runs.values() for prefix, _, _ in own})
-        firsts, kinds = {prefix: at * self._windows for at, prefix in enumerate(prefixes)}, {}
-        for kind, rows in joined.items():
-            of_keys = np.repeat([firsts[each[0]] for each in runs[kind]], [high - low for _, low, high in runs[kind]])
-            kinds[kind] = rows, of_keys.take(rows.key) + rows.minute
-        return _Cells(prefixes, self._windows, kinds)
+    def _cells_of(self, pieces: list[Series]) -> tuple[list[bytes], list[Integers]]:
+        runs = [[*_advertisers_in(rows.keys)] for rows in pieces]
+        prefixes = sorted({prefix for own in runs for prefix, _, _ in own})
+        firsts, cells = {prefix: at * self._windows for at, prefix in enumerate(prefixes)}, []
+        for rows, own in zip(pieces, runs, strict=True):
+            of_keys = np.repeat([firsts[prefix] for prefix, _, _ in own], [high - low for _, low, high in own])
+            cells.append(of_keys.take(rows.key) + rows.minute)
+        return prefixes, cells
 
-    def _shorten(self, cells: _Cells) -> bool:
-        """Whether it had to."""
-        if not cells.kinds:
-            return False
-        numbers, counts = np.unique(np.concatenate([own for _, own in cells.kinds.values()]), return_counts=True)
+    def _shorten(self) -> None:
+        if not self._pieces:
+            return
+        prefixes, cells = self._cells_of([rows for _, rows in self._pieces])
+        numbers, counts = np.unique(np.concatenate(cells), return_counts=True)
         kept = max(1, int((counts + _LABEL_ROWS).cumsum().searchsorted(PAGE_ROWS, "right")))
         self._room = max(PAGE_ROWS, int(counts[:kept].sum()))
         if kept < len(numbers):
-            self.end, self._pieces = cells.place(int(numbers[kept])), defaultdict(list)
-            for kind, (rows, own) in cells.kinds.items():
-                if len(rows := rows.take((own < numbers[kept]).nonzero()[0])):
-                    self._pieces[kind].append(rows)
-        return kept < len(numbers)
+            advertiser, window = divmod(end := int(numbers[kept]), self._windows)
+            self.end, pieces, self._pieces = (prefixes[advertiser], window), self._pieces, []
+            for (kind, rows), own in zip(pieces, cells, strict=True):
+                if len(rows := rows.take((own < end).nonzero()[0])):
+                    self._pieces.append((kind, rows))
+
+
+def _joined(parts: list[Series], combine: np.ufunc) -> Series:
+    """Those of one block follow each other, and need no sorting."""
+    is_sorted = all(first.keys[-1] < second.keys[0] for first, second in pairwise(parts))
+    return Series.chained(parts) if is_sorted else Series.merge(parts, combine)
 
 
 def _rows_of(rows: Series, prefix: bytes) -> list[int]:
@@ -275,9 +281,12 @@ def _campaigns(reading: Reading, cells: _Cells) -> tuple[Integers, Texts, Texts]
     for window, types in partly_summed(reading.timeline.schedule, edges).items() if reading.step > 1 else ():
         for row in (basic.minute == window).nonzero()[0].tolist():
             tallies[row] = tallies[row].summing(types)
-    names = _texts(msgspec.json.encode(key[key.index(SEPARATOR) + 1 :].decode()) + b":" for key in basic.keys)
+    halves = (
+        SEPARATOR.join(basic.keys).decode(errors="surrogateescape").split(SEPARATOR.decode(errors="surrogateescape"))
+    )
+    names = _texts(_encode_lines(halves[1::2]).replace(b"\n", b":\n").split(b"\n"))
     order = sort_order(cell)
-    return cell.take(order), names.take(basic.key.take(order)), _texts(map(msgspec.json.encode, tallies)).take(order)
+    return cell.take(order), names.take(basic.key.take(order)), _texts(_encode_lines(tallies).split(b"\n")).take(order)
 
 
 def _labels(reading: Reading, cells: _Cells, sent: Integers, starts: Integers) -> Texts:
