@@ -142,6 +142,8 @@ async def under_load(cluster: LocalCluster, args: argparse.Namespace) -> None:
         own, *clients = [
             await stack.enter_async_context(AsyncClient(each, access.token, ca_file=ca_file)) for each in gateways
         ]
+        for client in own, *clients:  # A client's first request imports aiohttp, and holds up this loop.
+            await client.call("GET", "/v1/token")
         await asyncio.sleep(begins - time.time())
         tasks = [*map(asyncio.create_task, [read_in_turns(own, clients, watchers, waits), time_ranges(own, times)])]
         done, _ = await asyncio.wait(
