@@ -32,7 +32,7 @@ def test_a_crowd_of_clients_is_accepted_in_one_iteration_of_the_loop(web, monkey
 def overdue(web, monkeypatch):
     """Every connection is open, its new request has waited too long, and there is no time to serve any."""
     monkeypatch.setattr(web.server, "_must_queue", lambda _: False)
-    monkeypatch.setattr(web.server.arrivals, "add", lambda take, *_: web.loop.call_soon(take, True))
+    monkeypatch.setattr(web.server.arrivals, "_join", lambda _, take, *__: web.loop.call_soon(take, True))
 
 
 @pytest.mark.parametrize(
@@ -49,7 +49,7 @@ def test_a_refused_client_keeps_its_connection_and_its_place_in_the_input(web, o
     client = web.connect().send(sent)
     refusal = client.read_head() if sent.startswith(b"HEAD") else client.read()
     assert (refusal.status, refusal.headers["retry-after"]) == (429, "1")
-    monkeypatch.delattr(web.server.arrivals, "add")
+    monkeypatch.delattr(web.server.arrivals, "_join")
     if rest.startswith(b"T "):
         assert client.send(rest).read().body == b"hello"
     assert client.send(rest * (rest == b"}") + HELLO).read().body == b"hello"

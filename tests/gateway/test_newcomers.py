@@ -66,10 +66,28 @@ def test_a_slow_loop_spends_little_on_a_heavy_client_and_still_serves_a_light_on
 
 def test_while_saving_is_slow_only_light_clients_get_in():
     gateway = Gateway(1500)
-    gateway.arrivals.is_behind = lambda: gateway.now < 2
+    gateway.arrivals.saving_s = lambda: 0.5 * (gateway.now < 2)
     gateway.kernel.append((0.0, "light"))
     assert gateway.run(1.5).served == ["light"] and max(gateway.refused_after_s) < 1
     assert len(gateway.run(6).served) == 1501
+
+
+class SlowlySaving(Gateway):
+    def __init__(self, crowd, saving_s):
+        super().__init__(crowd)
+        self.waits_s, self.arrivals.saving_s = [], lambda: saving_s
+
+    def _take(self, sent, client, refusing):
+        super()._take(sent, client, refusing)
+        self.waits_s += [] if refusing else [self.now - sent]
+
+
+@pytest.mark.parametrize(("known_s", "saving_s"), [(0.8, 0.8), (0.4, 0.8), (0.35, 0.7)])
+def test_each_request_of_a_flood_is_answered_or_refused_within_a_second(known_s, saving_s):
+    """Bug 1585. The other senders' turns have taken `known_s`, and the flood's own take `saving_s`."""
+    gateway = SlowlySaving(1500, known_s).run(5, other_work_s=0.1)
+    assert gateway.waits_s or known_s > 0.5
+    assert max(gateway.refused_after_s) < 1 and max(gateway.waits_s, default=0) + saving_s <= 1
 
 
 def test_a_request_that_waited_for_a_paused_process_is_served():
@@ -79,7 +97,7 @@ def test_a_request_that_waited_for_a_paused_process_is_served():
 
 def flooded():
     gateway = Gateway(600)
-    gateway.arrivals.is_behind = lambda: True
+    gateway.arrivals.saving_s = lambda: 0.5
     return gateway.run(3)
 
 

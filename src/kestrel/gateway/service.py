@@ -44,7 +44,6 @@ from kestrel.ingest.types import ClusterTypes
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
-_SLOW_SAVING_S = 0.4
 _LIVE = json_response({"live": True})
 _READY = json_response({"ready": True})
 
@@ -107,7 +106,7 @@ class Front:
         )
         spreading.serve(self._ingest)
         self._ingest.strain, self._ingest.on_backlog = self._readers.strain, self._readers.make_room
-        server.arrivals.is_behind = self._is_behind
+        server.arrivals.saving_s = self._saving_s
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         receipts.install(api)
         api.route("POST", "/v1/marks", self._marks.check, Access.INGEST, only_reads=True, body_bytes=CHECK_BYTES)
@@ -144,9 +143,9 @@ class Front:
         overload, is_refusing = self._node.overload, self._ingest and self._ingest.bulk.is_overloaded(time.monotonic())
         return overload.standing or overload.level >= Level.READS or bool(is_refusing)
 
-    def _is_behind(self) -> bool:
-        saving_s = self._ingest.saving_s() if self._ingest else 0.0
-        return saving_s > _SLOW_SAVING_S and (self._node.overload.standing or self._node.overload.level > Level.NONE)
+    def _saving_s(self) -> float:
+        is_overloaded = self._node.overload.standing or self._node.overload.level > Level.NONE
+        return self._ingest.saving_s() if self._ingest and is_overloaded else 0.0
 
     def _longest_trip_s(self) -> float:
         view = self._node.view

@@ -122,8 +122,8 @@ class Arrivals:
         self._refusing_since = self._refused_at = -math.inf
         self.is_gated = False
         """The listener accepts only as many as are served."""
-        self.is_behind: Callable[[], bool] = lambda: False
-        """Whether the requests in hand take so long that a heavy newcomer's would only time out."""
+        self.saving_s: Callable[[], float] = float
+        """How long an overloaded node now takes to answer a request that it has admitted. Otherwise 0."""
         self.is_starved: Callable[[], bool] = lambda: False
         """Whether the processes that would serve a crowd of readers take the core that this one needs."""
 
@@ -174,10 +174,10 @@ class Arrivals:
     def _serve_as_planned(self) -> None:
         self._other_s = other_s = max(0.0, self._clock() - self._rested_at - self._accepting_s)
         self._slowest_s = max(other_s, self._slowest_s - other_s / 4)
-        is_held, is_paced = not self.is_gated and self.is_behind(), self.paces_readers()
+        saving_s, is_paced = 0.0 if self.is_gated else self.saving_s(), self.paces_readers()
         try:
             slice_s = self._serve_open()
-            self._serve_newcomers(is_held)
+            self._serve_newcomers(saving_s)
             urgent_s = min(max(slice_s, other_s + self._accepting_s), _URGENT_S)
             reading_s = (urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s) * (_PACED_SHARE if is_paced else 1)
             self._take_overdue(self._patient, reading_s, EARLIEST_REFUSAL_S)  # Its handler needs time to refuse it.
@@ -185,7 +185,8 @@ class Arrivals:
         finally:
             self._planned, self._share.rested_at = False, self._clock()
             if self._count:
-                can_go_on = self._writes or (self._patient and not is_paced) or (self._newcomers and not is_held)
+                may_admit = self._newcomers.light or self._is_in_time(saving_s, self._clock())
+                can_go_on = self._writes or (self._patient and not is_paced) or may_admit
                 self._plan(0.0 if can_go_on or self._patient.light else SLICE_S)
 
     def _serve_open(self) -> float:
@@ -200,11 +201,18 @@ class Arrivals:
         self._share.rested_at = clock()
         return slice_s
 
-    def _serve_newcomers(self, is_held: bool) -> None:
+    def _is_in_time(self, saving_s: float, now: float) -> bool:
+        """Whether the newest heavy newcomer would be answered within a second, even if saving took twice as long."""
+        heavy = self._newcomers.heavy
+        return bool(heavy) and (not saving_s or now - heavy[-1].at < 2 * (REFUSE_AFTER_S - saving_s))
+
+    def _serve_newcomers(self, saving_s: float) -> None:
         now = began = self._clock()
         spare_s = SLICE_S if self.is_gated else max(TARGET_S - self._slowest_s, _LEAST_SHARE * self._other_s)
-        heavy_until = -math.inf if is_held else began + spare_s
-        while now < began + SLICE_S and self._take(self._newcomers.pop_newest(only_light=now >= heavy_until)):
+        while now < began + SLICE_S and (
+            self._newcomers.has_light() or (now < began + spare_s and self._is_in_time(saving_s, now))
+        ):
+            self._take(self._newcomers.pop_newest())
             now = self._clock()
 
     def _refuse_overdue(self, slice_s: float) -> None:

@@ -95,6 +95,8 @@ class Ingest:
         """Those that have unanswered requests, each with when it began."""
         self._inflight: dict[RequestGroup, tuple[int, list[int]]] = {}
         """Those that the window counts, with their work, and the connections that sent long bodies."""
+        self._last_turn = 0.0, 0.0
+        """When the last of those that has been saved began and ended."""
         self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
@@ -122,9 +124,10 @@ class Ingest:
     # What the server calls
 
     def saving_s(self) -> float:
-        """For how long the oldest turn has been in flight."""
-        now = self._clock()
-        return now - min((self._groups.get(group, now) for group in self._inflight), default=now)
+        """For how long the oldest turn has been in flight, or the last one was, if that is longer and recent."""
+        now, (began, ended) = self._clock(), self._last_turn
+        oldest = min((self._groups.get(group, now) for group in self._inflight), default=now)
+        return max(now - oldest, ended - began if now < ended + REFUSE_AFTER_S else 0.0)
 
     def form_of(self, request: Request) -> Form:
         if request.query.get("cluster", own := self._context.cluster) != own:
@@ -374,6 +377,7 @@ class Ingest:
         for group in [group for group in self._inflight if group.is_mostly_settled]:
             work, places = self._inflight.pop(group)
             self._window.finish(work)
+            self._last_turn = self._groups.get(group, now := self._clock()), now
             self.release(places)
             if self._admission.has_waiting or (self._freed and self.bulk.has_waiting):
                 self._plan_turn(at_once=not self._inflight)

@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterable
 
 from kestrel.limits import MIB
+from kestrel.partition.credits import INTERVAL_S
 
 TARGET_S = 0.15
 LEAST_WORK = 3 * MIB
@@ -37,7 +38,8 @@ class Window:
         self.travel_s = 0.0
         """The time that events spend between zones, when nothing queues."""
         self.replaces_credit = False
-        """Every log is slow for lack of CPU. The window then neither opens nor doubles, and is the only limit."""
+        """Every log is slow, and the node is short of CPU. The window is then the only limit, and opens no further than
+        credit would. If it didn't open at all, slow commits would shrink it until the node had CPU to spare."""
         self._updated_at = -math.inf
         self._waiting = self._waited_s = 0.0
         self._finished = self._live_finished = 0
@@ -98,5 +100,5 @@ class Window:
         return size - self.inflight, 2
 
     def _size(self, most_opening: float) -> float:
-        opening = 1 if self.replaces_credit else min(most_opening, max(0.1, self._busy) ** -_OPENING)
-        return self._rate * (TARGET_S + self.travel_s) * opening
+        most_opening = min(most_opening, INTERVAL_S / TARGET_S if self.replaces_credit else math.inf)
+        return self._rate * (TARGET_S + self.travel_s) * min(most_opening, max(0.1, self._busy) ** -_OPENING)
