@@ -1,6 +1,8 @@
 """Which events are refused, and when. They reach their queue out of order, since the parser takes the newest first."""
 
+import math
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -47,3 +49,27 @@ def test_a_light_sender_is_served_while_a_backlog_keeps_the_window_shut():
         refused += admission.turn(iter(arrivals), room, Level.EVENTS, False, step / 20)[1]
     assert served.count("live") == 10 and served.count("backlog") < 40
     assert {exchange.head.sender[0] for exchange, _ in refused} == {"backlog"}
+
+
+def test_once_refusals_cost_too_much_senders_wait_as_long_as_they_may_and_fewer_are_refused():
+    """Each sender comes back 0.1 s after its answer. Every turn has room for a tenth of them."""
+
+    def count_refusals():
+        def serve(exchange, sent):
+            due[exchange.head.sender.connection] = now + 0.1
+            return len(sent)
+
+        admission, due, body, count = Admission(serve), dict.fromkeys(range(500), 0.0), bytes(60_000), 0
+        for step in range(200):
+            now = step / 10
+            arrivals = [
+                arrival(each, 0, body, each + 0.5) for each in list(due) if due[each] <= now and due.pop(each) >= 0
+            ]
+            _, refused = admission.turn(iter(arrivals), 50 * len(body), Level.EVENTS, False, now, 0.25)
+            due |= {exchange.head.sender.connection: now + 0.1 for exchange, _ in refused}
+            count += len(refused) * (now > 10)
+        return count
+
+    with patch("kestrel.ingest.admission.MOST_WASTE", math.inf):
+        usual = count_refusals()
+    assert 0 < count_refusals() < 0.6 * usual

@@ -14,6 +14,7 @@ import httptools
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
+from kestrel.http import unread
 from kestrel.http.api import Access, Direct, Endpoint, Head, Sender
 from kestrel.http.arrivals import client_of
 from kestrel.http.head import (
@@ -35,7 +36,7 @@ from kestrel.http.messages import BadRequest, Request, Response, TooSlow
 from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.responder import OPEN, Input, Phase, Responder
 from kestrel.http.shared import Mover, Shared
-from kestrel.http.sockets import SocketBatch, address_of, unread_bytes
+from kestrel.http.sockets import Poller, address_of, unread_bytes
 from kestrel.http.tls import Session
 from kestrel.http.upload import LongBody
 
@@ -48,6 +49,7 @@ _MOVE_AGAIN_S = 0.02
 _LAST_REFUSAL_S = 0.6
 """An older read waits its turn, since under TLS its 429 might take over a second."""
 _IN_RELAY_S = 0.1
+_LENGTH_DIGITS = 8
 _HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
 
@@ -97,7 +99,7 @@ class Connection(Input):
         """That read, from the end of its first head until the end of the request."""
         self._template: Template | None = None
         """Of the last request, if that was direct."""
-        self._batch: SocketBatch | None = None
+        self._batch: Poller | None = None
         """The one to join between requests."""
         self._welcome = True
         self._is_established = has_queued
@@ -209,6 +211,28 @@ class Connection(Input):
             self._turn_away()
             self.advise(leave=True)
 
+    def on_unread_input(self, has_ended: bool) -> None:
+        """Only a long body behind the usual head stays unread. For any other input, it goes back to the parser."""
+        if self._template is not None and not has_ended:
+            if not (data := unread.peek(self, sum(map(len, self._template)) + _LENGTH_DIGITS)):
+                return
+            (length, rest), head = repeated_length(self._template, data) or (0, 0), self.head
+            if SMALL_BYTES < length <= min(unread.LONGEST_BYTES, head.endpoint.body_bytes):
+                self.waiting = self.used = True
+                self._upload = LongBody(self, head, length, partial(self._try, self._decide_unread, len(data) + rest))
+                cast(Direct, head.endpoint.direct).admit(self._upload)
+                return
+        self._batch = None
+        self.settle()
+
+    def _decide_unread(self, size: int, refusal: KestrelError | None) -> None:
+        if refusal is None:
+            self._batch, self.waiting = None, False  # The parser finds `_upload`, and so asks for no second admission.
+        else:
+            self.unwanted_bytes, self.unsettled = size, True  # The next request may be there already.
+            unread.drop_unwanted(self)
+            self._refuse_unparsed(refusal)
+
     def delegate(self, endpoint: Endpoint, request: Request) -> None:
         if not self.closed:
             self.waiting = False
@@ -270,6 +294,8 @@ class Connection(Input):
         self.waiting, has_queued, self._has_queued = True, self._has_queued, False
         if is_known and self._take_poll(data):
             self.waiting = False
+        elif self._upload is not None:  # It has been admitted.
+            self._parse(data)
         elif self._hold_unparsed(self._template, data) if self._template else is_new and self._join_unparsed(data):
             pass
         elif is_new and not has_queued:
@@ -299,7 +325,10 @@ class Connection(Input):
 
     def _queue(self, data: bytes, is_read: bool) -> None:
         take = partial(self._try, self._take_arrival, data)
-        self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
+        if self._is_established or is_read or self.tls is not None or self.is_relayed:
+            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
+        else:  # It was accepted before it had sent anything.
+            self._server.arrivals.add_newcomer(take, self.waited_s(), client_of(data))
 
     def _take_heavy_read(self, data: bytes, refusing: bool) -> None:
         if refusing and self.age_s() + _IN_RELAY_S * self.is_relayed > _LAST_REFUSAL_S:
@@ -324,10 +353,15 @@ class Connection(Input):
         if refusal is None:
             self._parse(data)
             return
+        self.unwanted_bytes = rest if self.tls is None else 0
+        self._refuse_unparsed(refusal)
+
+    def _refuse_unparsed(self, refusal: KestrelError) -> None:
         self._drop_body()
         self.waiting, self.used = False, True
         if self.tls is None:
-            self.unwanted_bytes = rest
+            may_wait = self.unwanted_bytes <= unread.LONGEST_BYTES and "wait" not in self.head.request.query
+            self._batch = self._server.long_bodies if may_wait else None
             self.write(self._server.wire.refusal(refusal, keep_alive=True))
         else:
             self._turn_away()

@@ -86,6 +86,7 @@ class Server(Shared):
     async def run(self) -> None:
         """Serves the connections until cancelled, and then ends them."""
         (loop := asyncio.get_running_loop()).add_reader(self.others.fileno(), self._read_others)
+        self.long_bodies.watch()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.stalls.run())
@@ -102,6 +103,7 @@ class Server(Shared):
             for connection in list(self.connections):
                 connection.out.abort("shutdown")
             self.others.close()
+            self.long_bodies.close()
             for task in self.tasks:
                 task.cancel()
             await asyncio.gather(*self.tasks, return_exceptions=True)

@@ -19,6 +19,7 @@ from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.relay import Relay
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.spool import Spool
+from kestrel.http.unread import LongBodies
 from kestrel.http.wire import Wire
 
 
@@ -47,6 +48,7 @@ class Shared:
         """Its streams' way to that relay."""
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
+        self.long_bodies = LongBodies(self.enforce_expiry)
         self.arrivals = arrivals_on_running_loop()
         self.reader_of: Callable[[bytes], Hashable] = lambda _: None
         """Whose an unparsed read is, if it may be refused for being one of many."""

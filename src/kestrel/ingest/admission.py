@@ -18,9 +18,10 @@ REQUEST_WORK = 2 * limits.KIB
 OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
 """Once events are being shed, a request that is passed over after this long only fills a turn up to this share.
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
-WASTE_SHARE, MOST_WASTE, DEAR_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
-"""Bodies that are read and then refused may come to this share of the work, apart from a burst of this size.
-Beyond that, the senders of dear ones are turned away."""
+WASTE_SHARE, MOST_WASTE = 0.1, 32 * limits.MIB
+"""Refused requests may come to this share of the work, apart from a burst of this size. From half of that burst on,
+none is overdue until it must be refused, so more are served and fewer come back. Beyond it, the senders of
+refused ones are turned away."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -62,7 +63,7 @@ class Admission:
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             self._add(arrival, now)
-        while self._fresh and self._fits(self._fresh.peek(), work, room):
+        while self._fresh and (work < room or (not work and self._has_light())):
             arrival = self._fresh.take()
             if self._overdue and arrival[0].head.sender.connection in self._overdue_by_connection:
                 self._put_off(arrival, self._overdue[-1][1])  # It must not pass an earlier request of its connection.
@@ -72,10 +73,12 @@ class Admission:
         share = OVERDUE_SHARE if level is Level.EVENTS else 1
         while self._overdue and work < share * room:
             work += REQUEST_WORK + decode(*self._take_overdue())
-        fresh_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
-        for arrival, arrived in self._fresh.older_than(now - fresh_s):
+        patience = patience_s(REFUSE_AFTER_S, len(self._fresh) + len(self._overdue), slack_s)
+        may_refuse_more = work and level is Level.EVENTS and self._waste <= MOST_WASTE / 2
+        fresh_s = OVERDUE_S if may_refuse_more else patience
+        for arrival, arrived in self._fresh.older_than(now + 1 if self._is_full else now - fresh_s):
             self._put_off(arrival, arrived)
-        refused, due_before = [], now - patience_s(REFUSE_AFTER_S, len(self._overdue), slack_s)
+        refused, due_before = [], now - patience
         while self._overdue and (self._overdue[0][1] < due_before or self._is_full):
             refused.append(self._take_overdue())
         self._bound_waste(work, refused)
@@ -84,16 +87,14 @@ class Admission:
     def _bound_waste(self, work: int, refused: list[Arrival]) -> None:
         self._waste = max(0.0, self._waste - WASTE_SHARE * work)
         for exchange, body in refused:
-            self._waste = min(MOST_WASTE, self._waste + len(body))
-            if self._waste == MOST_WASTE and len(body) > DEAR_BYTES:
+            self._waste = min(MOST_WASTE, self._waste + REQUEST_WORK + len(body))
+            if self._waste == MOST_WASTE:
                 exchange.turn_away()
 
-    def _fits(self, arrival: Arrival, work: int, room: float) -> bool:
+    def _has_light(self) -> bool:
         """A backlog's start overfills the window for seconds. So each turn takes one request of a light sender."""
-        exchange, body = arrival
-        if work < room:
-            return True
-        return not work and self._fresh.is_light(exchange.head.sender[0], REQUEST_WORK + len(body))
+        exchange, body = self._fresh.peek()
+        return self._fresh.is_light(exchange.head.sender[0], REQUEST_WORK + len(body))
 
     @property
     def _is_full(self) -> bool:
