@@ -78,8 +78,8 @@ class SlowlySaving(Gateway):
         self.waits_s, self.arrivals.saving_s = [], lambda: saving_s
 
     def _take(self, sent, client, refusing):
-        super()._take(sent, client, refusing)
         self.waits_s += [] if refusing else [self.now - sent]
+        super()._take(sent, client, refusing)
 
 
 @pytest.mark.parametrize(("known_s", "saving_s"), [(0.8, 0.8), (0.4, 0.8), (0.35, 0.7)])
