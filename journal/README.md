@@ -149,6 +149,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Long bodies, dead partitions and deadlines](admitting-long-bodies.md)
 - [Floods of connections and of reads](floods.md)
 - [Live events before backlogs, and cheaper crowds](live-before-backlogs.md)
+- [What a refusal costs, and how few a crowd needs](cheap-refusals.md)
 - [Overload that moved leaders, and the seconds of a freeze](overload-and-freezes.md)
 - [One advertiser overloads its partition](overload-of-one-partition.md)
 - [Overload under TLS: no decrypting in vain](overload-under-tls.md)

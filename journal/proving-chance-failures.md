@@ -37,3 +37,13 @@ It has no mark as an expected failure, since there is no symptom to limit one to
 
 With seed 5, `test_each_event_is_read_once_for_all_new_stripes_and_their_first_steps` counts 70 reads for 50 events. The last 20 are read from the log, and 0.47 s later again from an archive.
 The counts are right, so it costs only work. Why a stripe asked for the archive was not traced. The test's own seed is fixed, but a change to any timer can bring the same order.
+
+## Three more, on a crowded machine
+
+Each had failed once, and its output is lost. So a cause that is shown here explains that failure only by inference.
+
+| Test | Provoked by | What happened | Change |
+|---|---|---|---|
+| `test_overloaded_partition.py`, with clicks | Eight spinning processes on the gateway's core | 76% of the large advertiser's events were refused, and 70% of the others'. Few were refused for credit or a surge, so the gateway refused whole requests, and each holds every advertiser. With three rivals there, or three on the replicas' core, the others lost 2% and none. | None. The test is about a slow log, and has the mark `alone` so that its gateway has CPU. |
+| `test_long_reads.py` | Six spinning processes on the nodes' core | All 900 reads were answered, but nine took over 10 s. The crowd's 429s come after a fixed 6 s. Each advertiser's first reads are never refused, and those 46 then go at the core's speed. | None. It has that mark too, and the late 429s are [bug 113](bugs/bug-113-late-refusals.md). |
+| `test_other_clocks.py`, the early page | Three runs at a load of 35, and six with nodes paused for up to 4 s | **Not found.** All passed. The [suspected refusal](bugs/bug-1022-silence-confirmed-wrong-clocks.md) is unlikely: by the code a light client's read is never refused unparsed, and the first answer was 200 in all six. | None |

@@ -37,7 +37,7 @@ Its gateway knows what other senders' turns took, and in two of three cases savi
 |---|---|---|---|
 | Only floods of connections, both versions at once | Shared, at a load average of about 60 | 10 of 937 unanswered | None of 5,573 |
 | The same | Its own | Passed | |
-| With floods of events and kills | Its own | Passed | RESULT_A |
+| With floods of events and kills | Its own | Passed | See [the runs](../cheap-refusals.md#floods-of-connections). |
 
 **Both runs on shared cores still failed.** In one flood of each, the flooding client was so starved that it sent nothing, and the check wants at least one answer. That is no fault of the nodes, and the check is unchanged.
 The two clients sent very different numbers of requests, so that pair is weak evidence.
