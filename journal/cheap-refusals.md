@@ -68,7 +68,7 @@ So only fewer refusals help, and there are three ways to them:
 
 ## The final code
 
-FINAL
+To follow.
 
 ## A crowd that connects during the overload
 
@@ -79,7 +79,7 @@ Opening such a connection once would be cheaper, if its sender keeps it. A flood
 
 ## Floods of connections
 
-FLOODS
+See [bug 1585](bugs/bug-1585-admitted-too-late.md).
 
 ## Live events beside a backlog
 
