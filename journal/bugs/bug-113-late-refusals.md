@@ -104,3 +104,13 @@ In overload a connection that sends nothing is seen after 3 s.
 [Bug 342](bug-342-storm-below-capacity.md) later loosened both limits on small requests.
 
 The latest measurements, and today's design, are in [floods](../floods.md).
+
+## While a restarted node builds its folds
+
+Seed 11205 failed once on cores of its own, with 968 of a flood's 32,167 requests unanswered and about 900 late 429s. That run had [a change that was then dropped](../cheap-refusals.md#each-change), which gave new connections more time.
+
+The flood came half a minute after two kills. One node built a fold of 3.1 million ids in 3.6 s, and nearly all the unanswered requests were sent in those seconds. Most were never counted, so they had waited in a kernel's queue.
+That is only a coincidence in time, and no proof.
+
+**Left to try:** a replica that is only planned to lead counts as awaited (`Shard.fold_is_awaited`), and then folds 4 MiB at a time on the loop. It need not hurry while its own node is overloaded and another leads.
+Those slices alone can raise the level of overload, so such a rule could slow every restart, and needs timing.
