@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 _THREAD_BYTES = 16 << 20
@@ -62,15 +62,29 @@ def cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # The clock that clock_getcpuclockid(3) gives.
 
 
-class ChildrenTime:
-    """The CPU time of `children`."""
-
+class _CpuTime:
     def __init__(self) -> None:
         self._seen: dict[int, float] = {}
 
-    def since_last(self) -> float:
+    def _since_last(self, ids: Iterable[int], read: Callable[[int], float]) -> float:
         before, self._seen = self._seen, {}
-        for pid in children:
+        for each in ids:
             with contextlib.suppress(OSError):
-                self._seen[pid] = cpu_s(pid)
-        return sum(max(0.0, used_s - before.get(pid, 0.0)) for pid, used_s in self._seen.items())
+                self._seen[each] = read(each)
+        return sum(max(0.0, used_s - before.get(each, 0.0)) for each, used_s in self._seen.items())
+
+
+class ChildrenTime(_CpuTime):
+    """The CPU time of `children`."""
+
+    def since_last(self) -> float:
+        return self._since_last(children, cpu_s)
+
+
+class ThreadsTime(_CpuTime):
+    """The CPU time of the other threads that run Python, and so may hold the interpreter's lock."""
+
+    def since_last(self) -> float:
+        ids = {thread.native_id for thread in threading.enumerate() if thread.native_id} - {threading.get_native_id()}
+        # The clock that pthread_getcpuclockid(3) gives. That may crash on a thread which has just ended.
+        return self._since_last(ids, lambda thread: time.clock_gettime(~thread << 3 | 6))

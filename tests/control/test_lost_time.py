@@ -11,7 +11,7 @@ SLOW, WELL = Pace(0.45, 0.35, 0.03), Pace(0.8, 0.02, 0.004)
 
 def measure(work_s, is_stopped, seconds=2.0):
     """Work arrives every 50 ms, and holds the loop until it is done. Returns `lasting` after each slot."""
-    meter, paces = LoopMeter(0.0, 0.0, 0.0, 0.0), []
+    meter, paces = LoopMeter(0.0, 0.0, 0.0), []
     ran_s = left_s = probed_at = 0.0
     for step in range(round(seconds / STEP_S)):
         now, left_s = step * STEP_S, left_s or work_s * (step % 100 == 0)
@@ -19,10 +19,11 @@ def measure(work_s, is_stopped, seconds=2.0):
             continue
         if left_s:
             ran_s, left_s = ran_s + STEP_S, max(0.0, left_s - STEP_S)
-        elif now >= probed_at + PROBE_S:
+            continue
+        while now >= probed_at + (pause_s := 0.0 if meter.is_behind else PROBE_S):
             probed_at = now
-            if meter.probe(now, PROBE_S, ran_s):
-                meter.end_slot(ran_s, 0.0)
+            if meter.probe(now, pause_s, ran_s):
+                meter.end_slot(0.0)
                 paces.append(meter.lasting)
     return paces
 
@@ -72,10 +73,10 @@ def test_a_bad_moment_moves_nothing_on_a_host_that_is_always_unsteady():
 
 @pytest.mark.parametrize("runnable", [0.4, 1.0])
 def test_waits_for_a_core_count_as_much_once_work_has_left(runnable):
-    meter = LoopMeter(0.0, 0.0, 0.0, 0.0)
+    meter = LoopMeter(0.0, 0.0, 0.0)
     for probe in range(1, 250):
         if meter.probe(now := probe * PROBE_S, PROBE_S, ran_s := now * runnable / 2):
-            meter.end_slot(ran_s, ran_s)
+            meter.end_slot(ran_s)
     assert meter.recent.lost == pytest.approx(0.5)
 
 

@@ -31,7 +31,7 @@ class Machine:
     side: int = 0
     stopped_until: float = 0.0
     comparison: Comparison = field(default_factory=Comparison)
-    meter: LoopMeter = field(default_factory=lambda: LoopMeter(0.0, 0.0, 0.0, 0.0))
+    meter: LoopMeter = field(default_factory=lambda: LoopMeter(0.0, 0.0, 0.0))
     ran_s: float = 0.0
 
 
@@ -81,7 +81,7 @@ class Fleet:
             return self._later(left_s, self._tick, index, late_s + left_s, computed_s)
         meter, machine.ran_s = machine.meter, machine.ran_s + computed_s
         if meter.probe(self.now, TICK_S, machine.ran_s):
-            meter.end_slot(machine.ran_s, 0.0)
+            meter.end_slot(0.0)
         tick = Tick(self.now, late_s, computed_s, machine.sync_s, TICK_S, meter.recent, meter.lasting)
         for name in machine.comparison.tick(tick):
             self.pings += 1
@@ -200,7 +200,8 @@ def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share
         late = SimpleNamespace(call_later=lambda s, *call: loop.call_later(s + 3 * TICK_S, *call))
         slowed = SimpleNamespace(sleep=lambda s: asyncio.sleep(4 * s), get_running_loop=lambda: late)
         monkeypatch.setattr("kestrel.control.pulse.asyncio", slowed)
-        monkeypatch.setattr("kestrel.control.pulse.loop_times", lambda: (loop.time() / 5, 0.75 * loop.time()))
+        monkeypatch.setattr("kestrel.control.pulse.ran_s", lambda: loop.time() / 5)
+        monkeypatch.setattr("kestrel.control.pulse.waited_s", lambda: 0.75 * loop.time())
         monkeypatch.setattr("kestrel.python.children", {1})
         monkeypatch.setattr("kestrel.python.cpu_s", lambda _: childrens_share * loop.time())
         assert runner.run(run()) == slow

@@ -24,7 +24,8 @@ def with_pulses(seed, story):
         world.deliver = lambda sender, *rest: world.later(delays.get(sender, 0), deliver, sender, *rest)
         members = {name: Member(name, "", "", name, ()) for name in world.names}
         clock = SimpleNamespace(monotonic=world.loop.time, process_time=float)
-        stand_ins = {"time": clock, "until_tick": lambda _: 0.1, "loop_times": lambda: (0.0, 0.0)}
+        stand_ins = {"time": clock, "until_tick": lambda _: 0.1, "ran_s": float, "waited_s": float}
+        stand_ins["OwnTime"] = lambda: SimpleNamespace(since_last=tuple)
         with patch.multiple("kestrel.control.pulse", **stand_ins):
             for name, process in world.processes.items():
                 view = SimpleNamespace(

@@ -1,8 +1,8 @@
 """Measures the `Pace` of an event loop from a chain of short timers. Pure: the caller supplies the clocks' readings.
 
 A loop can be idle only until its timer is due. So the time from one timer to the next, less that pause and less the CPU
-time used, was lost. That sees stolen time, quotas, stops and crowded cores alike, and never the node's own work. It
-misses losses that are shorter than the pause, but the kernel counts those as waits for a core.
+time used, was lost. That sees stolen time, quotas, stops and crowded cores alike, and never the node's own work. After
+a late timer the next has no pause, so a loop that has work is measured exactly, however short its losses are.
 """
 
 from collections import deque
@@ -18,6 +18,8 @@ PROBE_S = 0.004
 WORTH_PROBING = 0.1
 """A loop that is less busy than this is probed only when the node wakes anyway."""
 SLOT_S, WINDOW_S = 0.05, 0.35
+MEMORY_S = 1.0
+"""`recent` loses no less than the mean over this time, since the window may fall between two stops (bug 1591)."""
 TIMER_ERROR_S = 0.001
 _LEAST_RUNNABLE = 0.3
 _STALL_S = 0.25
@@ -32,43 +34,56 @@ class _Slot(NamedTuple):
     lost_s: float
     waits: float
     """The mean wait for the loop, times `seconds`."""
+    each_core_s: float
 
 
 class LoopMeter:
-    def __init__(self, now: float, computed_s: float, ran_s: float, waited_s: float) -> None:
+    def __init__(self, now: float, ran_s: float, waited_s: float) -> None:
         self.recent = self.lasting = Pace()
-        """Until it suffers, `lasting` leaves out the worst slot, so that one hiccup is nothing."""
-        self._probed_at = self._slot_began = now
-        self._computed_s, self._ran_s, self._waited_s = computed_s, ran_s, waited_s
-        self._lost_s = self._waits = 0.0
-        self._slots: deque[_Slot] = deque()
-        self._stalls: deque[tuple[float, _Slot]] = deque()
-        """They are remembered for longer, since the window may fall between two of them."""
+        """Until it suffers, `lasting` leaves out the worst slot, so that one hiccup is nothing.
 
-    def probe(self, now: float, pause_s: float, computed_s: float) -> bool:
-        """A timer has fired. Returns whether to call `end_slot`.
-
-        `computed_s` is the CPU time of the whole process so far, since its threads may hold the interpreter's lock.
+        It also leaves out what the node's own workers took, since they would follow its logs (bug 1592).
         """
-        if (late_s := now - self._probed_at - pause_s - TIMER_ERROR_S) > 0:
-            self._lost_s += max(0.0, late_s - (computed_s - self._computed_s))
+        self.is_behind = False
+        """The last timer was late, so the next should have no pause."""
+        self._probed_at = self._slot_began = now
+        self._ran_s = self._ran_before_slot_s = ran_s
+        self._waited_s = waited_s
+        self._lost_s = self._waits = 0.0
+        self._slots, self._remembered = deque[_Slot](), deque[_Slot]()
+        self._stalls: deque[tuple[float, _Slot]] = deque()
+        """They are remembered for longer still."""
+
+    def probe(self, now: float, pause_s: float, ran_s: float) -> bool:
+        """A timer has fired, and the loop's thread has run for `ran_s` so far. Returns whether to call `end_slot`."""
+        if (late_s := now - self._probed_at - (pause_s and pause_s + TIMER_ERROR_S)) > 0:
+            self._lost_s += max(0.0, late_s - (ran_s - self._ran_s))
             self._waits += late_s * late_s / 2
-        self._probed_at, self._computed_s = now, computed_s
+        self._probed_at, self._ran_s, self.is_behind = now, ran_s, late_s > TIMER_ERROR_S
         return now >= self._slot_began + SLOT_S
 
-    def end_slot(self, ran_s: float, waited_s: float) -> None:
-        """With how long the loop's thread has run, and waited for a core, so far."""
+    def end_slot(self, waited_s: float, threads_s: float = 0.0, each_core_s: float = 0.0) -> None:
+        """`waited_s` is how long the loop's thread has waited for a core so far.
+
+        The others are the node's own CPU time in this slot: that of threads which may have held the interpreter's lock,
+        and that of all its processes for each core that it may use.
+        """
         now, slots, stalls = self._probed_at, self._slots, self._stalls
-        seconds, busy_s, queued_s = now - self._slot_began, ran_s - self._ran_s, waited_s - self._waited_s
+        seconds, busy_s = now - self._slot_began, self._ran_s - self._ran_before_slot_s
         # A loop waits for a core only while it has work, so those waits are scaled to a full loop's.
-        lost_s = max(self._lost_s, queued_s / min(1.0, max(_LEAST_RUNNABLE, (busy_s + queued_s) / seconds)))
-        slots.append(_Slot(seconds, busy_s, lost_s, self._waits))
-        self._slot_began, self._ran_s, self._waited_s, self._lost_s, self._waits = now, ran_s, waited_s, 0.0, 0.0
-        while sum(slot.seconds for slot in slots) - slots[0].seconds >= WINDOW_S:
-            slots.popleft()
+        queued_s = waited_s - self._waited_s
+        queued_s /= min(1.0, max(_LEAST_RUNNABLE, (busy_s + queued_s) / seconds))
+        lost_s = max(self._lost_s - threads_s, queued_s)
+        for kept, kept_s in (slots, WINDOW_S), (self._remembered, MEMORY_S):
+            kept.append(_Slot(seconds, busy_s, lost_s, self._waits, each_core_s))
+            while sum(slot.seconds for slot in kept) - kept[0].seconds >= kept_s:
+                kept.popleft()
+        self._slot_began, self._ran_before_slot_s, self._waited_s = now, self._ran_s, waited_s
+        self._lost_s = self._waits = 0.0
         *others, worst = sorted(slots, key=_LOST_S)
-        self.recent, forgiving = _mean(slots), _mean(others)
-        self.lasting = self.recent if self.lasting.suffers and worst.lost_s <= _STALL_S else forgiving
+        whole, forgiving = _mean(slots), _mean(others)
+        self.lasting = whole if self.lasting.suffers and worst.lost_s <= _STALL_S else forgiving
+        self.recent = replace(whole, lost=max(whole.lost, _mean(self._remembered).lost))
         if lost_s > _STALL_S:
             stalls.append((now, slots[-1]))
         while stalls and stalls[0][0] < now - _STALLS_WITHIN_S:
@@ -80,8 +95,11 @@ class LoopMeter:
             self.recent = max(self.recent, stalled, key=_LOST)
             if len(stalls) >= _STALLS and worst.lost_s > _STALL_S:
                 self.lasting = max(forgiving, stalled, key=_LOST)
+        unused = 1 - sum(slot.each_core_s for slot in slots) / sum(slot.seconds for slot in slots)
+        if unused < self.lasting.lost:
+            self.lasting = replace(self.lasting, lost=max(0.0, unused))
 
 
 def _mean(slots: Sequence[_Slot], least_s: float = WINDOW_S - SLOT_S) -> Pace:
-    seconds, *sums = map(sum, zip(_Slot(0.0, 0.0, 0.0, 0.0), *slots, strict=True))
+    seconds, *sums, _ = map(sum, zip(_Slot(0.0, 0.0, 0.0, 0.0, 0.0), *slots, strict=True))
     return Pace(*(each / max(seconds, least_s) for each in sums))

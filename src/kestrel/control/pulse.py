@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from time import thread_time as ran_s
 
 from xxhash import xxh3_64_intdigest
 
-from kestrel import resources
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import Member
 from kestrel.cluster.view import ClusterView
@@ -16,7 +17,8 @@ from kestrel.control.lost_time import PROBE_S, WORTH_PROBING, LoopMeter
 from kestrel.control.peer_clocks import PeerClocks
 from kestrel.control.slowness import TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.net.rpc import Network
-from kestrel.python import ChildrenTime
+from kestrel.python import ChildrenTime, ThreadsTime
+from kestrel.resources import waited_s
 from kestrel.times import ANY_TIME, now_ms, until_tick, uptime
 
 log = logging.getLogger(__name__)
@@ -39,9 +41,16 @@ def choose_peers(me: Member, stores: Iterable[Member]) -> list[str]:
     return [name for *_, name in sorted(ranked)[:PEERS]]
 
 
-def loop_times() -> tuple[float, float]:
-    """How long this thread has run, and waited for a core."""
-    return time.thread_time(), resources.waited_s()
+class OwnTime:
+    """The node's CPU time beside its loop's, as `LoopMeter.end_slot` takes it."""
+
+    def __init__(self) -> None:
+        self._threads, self._children, self._computed_s = ThreadsTime(), ChildrenTime(), 0.0
+
+    def since_last(self) -> tuple[float, float]:
+        before_s, self._computed_s = self._computed_s, time.process_time()
+        computed_s = self._computed_s - before_s + self._children.since_last()
+        return self._threads.since_last(), computed_s / len(os.sched_getaffinity(0))
 
 
 class Pulse:
@@ -50,9 +59,10 @@ class Pulse:
         self._comparison = comparison = Comparison()
         self._clocks, self.clock_bounds, self._has_peers = PeerClocks(), ANY_TIME, False
         self._callbacks: list[Callable[[], None]] = []
-        self.meter = LoopMeter(time.monotonic(), time.process_time(), *loop_times())
+        self.meter = LoopMeter(time.monotonic(), ran_s(), waited_s())
+        self._own_time = OwnTime()
         self.on_pace: Callable[[], None] = lambda: None
-        self._next_probe: asyncio.TimerHandle | None = None
+        self._next_probe: asyncio.Handle | None = None
         network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping, now_ms())))
         network.listen(Pong, self._hear)
 
@@ -91,7 +101,7 @@ class Pulse:
             await asyncio.sleep(until_tick(TICK_S))
 
     async def run(self) -> None:
-        self.meter = LoopMeter(time.monotonic(), time.process_time(), *loop_times())
+        self.meter = LoopMeter(time.monotonic(), ran_s(), waited_s())
         self._probe(0.0)
         try:
             await self._compare()
@@ -101,11 +111,12 @@ class Pulse:
 
     def _probe(self, paused_s: float) -> None:
         meter = self.meter
-        is_due = meter.probe(time.monotonic(), paused_s, time.process_time())
-        pause_s = PROBE_S if meter.recent.busy > WORTH_PROBING else until_tick(TICK_S)
+        is_due = meter.probe(time.monotonic(), paused_s, ran_s())
+        is_busy = meter.recent.busy > WORTH_PROBING
+        pause_s = 0.0 if meter.is_behind else PROBE_S if is_busy else until_tick(TICK_S)
         self._next_probe = asyncio.get_running_loop().call_later(pause_s, self._probe, pause_s)
         if is_due:
-            meter.end_slot(*loop_times())
+            meter.end_slot(waited_s(), *self._own_time.since_last())
             self.on_pace()
 
     async def _compare(self) -> None:

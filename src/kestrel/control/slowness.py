@@ -1,8 +1,7 @@
 """Whether this node's machine is slow or cut off, by comparison with its peers. Pure: ticks and answers go in.
 
-Time that a loop spends on its own work never counts against it, and neither does what its peers suffer too. Its waits
-for a core do, even if its own workers had that core (bug 1592). Distance doesn't: a link to another zone is judged by
-what it adds to its usual round trip.
+Time that a loop spends on its own work never counts against it, and neither does what its peers suffer too. Nor does
+distance: a link to another zone is judged by what it adds to its usual round trip.
 """
 
 from collections import deque

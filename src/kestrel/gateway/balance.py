@@ -41,7 +41,8 @@ busier than the median, and those send fewer, since some would land on the busie
 ROUND_S = 1.0
 LASTING_ROUNDS = 3
 FUTILE_ROUNDS = 3
-REST_ROUNDS = 60
+FIRST_REST_ROUNDS, REST_ROUNDS = 2, 60
+"""Rests double from the first to the second. Senders that others dismiss look like ones that come back, for a while."""
 STEPS = 4
 """In each round, a slow gateway sends senders away so many times."""
 LEAVING_SHARE = 0.08
@@ -66,14 +67,17 @@ class Shedding:
     def __init__(self, has_tls: bool) -> None:
         self._most = MOST_UNDER_TLS if has_tls else math.inf
         self._expected = math.inf
-        self._futile = self._resting = self._staying = 0
+        self._futile = self._resting = self._last_rest = self._staying = 0
         self._excesses = deque([0.0] * LASTING_ROUNDS, LASTING_ROUNDS)
 
     def review(self, senders: int, own: float, peers: Sequence[float], gateways: int = 0) -> int:
         self._futile = self._futile + 1 if senders > self._expected else 0
+        if senders <= self._expected < math.inf:
+            self._last_rest = 0
         self._expected, self._resting = math.inf, max(0, self._resting - 1)
         if self._futile >= FUTILE_ROUNDS:
-            self._resting, self._staying = REST_ROUNDS, senders
+            self._resting = self._last_rest = min(REST_ROUNDS, 2 * self._last_rest or FIRST_REST_ROUNDS)
+            self._staying = senders
         elif senders > 2 * self._staying + MOST_UNDER_TLS:  # These have come from elsewhere, so they can go again.
             self._resting = 0
         is_large = gateways > 2 * FEW_GATEWAYS

@@ -220,7 +220,7 @@ class Leader:
                 self._ask(Probe(), now)
         if self._stands_in_for != replica.plan.nodes[0]:
             self._stands_in_for = ""
-        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and usual.pace.lost < SLOW_LOST / 2):
+        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and usual.pace.lost < SLOW_LOST):
             self._seen_slow_at = now.monotonic
         if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
             self._hand_over(voting, current, now)
@@ -309,6 +309,5 @@ class Leader:
         """
         replica = self.replica
         since = replica.pacing.suffering_since + timing.PACE_AGE
-        well = [peer for peer in peers.values() if peer.round > since and now.monotonic - peer.slow_at > timing.WELL]
-        able = [peer for peer in well if not (peer.saturated and replica.saturated)]
+        able = [peer for peer in peers.values() if peer.round > since and not (peer.saturated and replica.saturated)]
         return replica.pacing.better({peer.node: peer.pace for peer in able if peer.pace})

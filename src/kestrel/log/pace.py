@@ -13,14 +13,14 @@ from msgspec.structs import replace
 SLOW_LOST = 0.2
 HARMFUL_WAIT_S = 0.005
 """A request passes its leader's loop four times, and waits this long each time."""
-RATIO = 3
+RATIO = 2
 """A clearly better loop loses this many times less."""
 MARGIN = 0.2
 """It also has this much less `strain`, with the log added."""
-ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 10.0, 80.0, 320.0
+ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 5.0, 80.0, 320.0
 """A replica that is slow within the first of these after it took the lead is taken to be so for the second, which
 doubles with each relapse. Under a CPU quota it loses no time until it leads, so the log would go round and round."""
-_LEAST_BUSY = 0.1
+_LEAST_BUSY, _USUAL_OVER_S = 0.1, 10.0
 
 
 class Pace(Struct, frozen=True, array_like=True, gc=False):
@@ -39,7 +39,7 @@ class Pace(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def strain(self) -> float:
-        """Lost time weighs more: it is measured from below, it delays every hop, and it hides work that is waiting."""
+        """Lost time weighs more: it delays every hop, and it hides work that is waiting."""
         return self.busy + 3 * self.lost
 
     def loses_far_more_than(self, other: "Pace") -> bool:
@@ -55,15 +55,15 @@ class Pacing:
         self._recent = self._lasting = Pace()
         self._cost = self._trial_lost = self._remembered_s = self._measured_at = 0.0
         self._usual_lost = 0.0
-        """While it does not suffer. On hosts that are all unsteady, each has bad moments, and moving gains nothing."""
+        """While it is not slow. On hosts that are all unsteady, each has bad moments, and moving gains nothing."""
         self._trial_counts_until = -math.inf
 
     def measure(self, recent: Pace, lasting: Pace, cost: float, now: float) -> None:
         """`lasting` leaves out a single hiccup. `cost` is the share of a loop that leading adds to following."""
         self._recent, self._lasting, self._cost = recent, lasting, min(cost, lasting.busy)
         self.suffering_since = min(self.suffering_since, now) if lasting.suffers else math.inf
-        if not lasting.suffers:
-            weight = -math.expm1(-min(1.0, now - self._measured_at) / ON_TRIAL_S)
+        if lasting.lost < SLOW_LOST:
+            weight = -math.expm1(-min(1.0, now - self._measured_at) / _USUAL_OVER_S)
             self._usual_lost += weight * (lasting.lost - self._usual_lost)
         self._measured_at = now
 
@@ -79,7 +79,7 @@ class Pacing:
     def better(self, offers: Mapping[str, Pace]) -> list[str]:
         """The replicas that would clearly do better with this log, the best first."""
         own = self._lasting
-        if not own.suffers or own.lost < RATIO * self._usual_lost:
+        if not own.suffers or own.lost < self._usual_lost + SLOW_LOST:
             return []
         able = [
             node

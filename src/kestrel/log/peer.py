@@ -6,7 +6,7 @@ from kestrel.errors import Unreadable
 from kestrel.log.entry import Entry, Log, Snapshot
 from kestrel.log.logtime import Face, Sample
 from kestrel.log.messages import Ack, Fitness
-from kestrel.log.pace import SLOW_LOST, Pace
+from kestrel.log.pace import Pace
 
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
@@ -49,8 +49,6 @@ class Peer:
         self.warm = self.marked = self.saturated = False
         self.fitness = Fitness.FIT
         self.pace: Pace | None = None
-        self.slow_at = float("-inf")
-        """When it last said that it loses time."""
         self.clock: Sample | None = None
         self.face = Face(0)
         self.sent: int | None = None
@@ -72,8 +70,6 @@ class Peer:
         self.synced, self.round, self.heard = max(self.synced, ack.synced), ack.round, now
         self.warm, self.fitness, self.marked, self.pace = ack.warm, ack.fitness, ack.marked, ack.pace
         self.saturated = ack.saturated
-        if ack.pace and ack.pace.lost >= SLOW_LOST:
-            self.slow_at = now
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         self.clock, self.face = Sample(ack.clock.wall_ms, ack.round, now).after(self.clock), ack.clock

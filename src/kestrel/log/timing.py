@@ -28,8 +28,6 @@ HANDOVER = 1.0
 HANDOVER_RETRY = 10.0
 HAND_BACK = 2.0
 """A stand-in returns the log once its slow leader has been well for this long."""
-WELL = 1.0
-"""A slow leader's heir has lost little time for this long. A pace covers less, and may fall between two stops."""
 PACE_AGE = 0.05
 """The most by which the pace in an acknowledgement trails a busy follower's."""
 
