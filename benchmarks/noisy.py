@@ -70,6 +70,11 @@ async def disturb(cluster: LocalCluster, start: float, args: argparse.Namespace,
                 processes.append(multiprocessing.Process(target=slowing.slow, args=(args.kind, spell)))
                 processes[-1].start()
                 trace.append((begin, node["name"] + _SLOWED))
+            for node in cluster.description()["nodes"] if args.others else ():
+                if node not in chosen:
+                    spell = slowing.Spell(node["pid"], begin + args.spell, args.others, args.slice, [], random.random())
+                    processes.append(multiprocessing.Process(target=slowing.slow, args=("pause", spell)))
+                    processes[-1].start()
         await sleep_until(start + args.seconds)
     finally:
         for process in processes:
@@ -229,7 +234,11 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     print("waits, p50/p99 in ms:", describe_waits(before, after))
     print("freshness p99 by second, ms:", *(round(row["freshness_p99_ms"] or 0) for row in figures["by_second"]))
     print(surroundings.describe(seconds))
-    about = {"leader_changes": len(changes), "host_withheld_s": round(sum(each.withheld_s for each in seconds))}
+    about = {
+        "start": start,
+        "leader_changes": len(changes),
+        "host_withheld_s": round(sum(each.withheld_s for each in seconds)),
+    }
     about["longest_sync_ms"] = round(1000 * max(each.sync_s for each in seconds))
     for name, sign in ("plans", "is to be on"), ("new_folds", "built a fast path"):
         about[name] = sum(sign in text for _, text in lines)
@@ -245,6 +254,7 @@ def main() -> int:
     add("--kind", choices=slowing.KINDS, default="pause", help="of slowness (default: %(default)s)")
     add("--slow", type=int, default=2, help="nodes that are slow at a time (default: %(default)s)")
     add("--share", type=float, default=0.5, help="of their time that they lose (default: %(default)s)")
+    add("--others", type=float, default=0, help="the share that all other nodes lose (default: %(default)s)")
     add("--slice", type=float, default=0.02, help="seconds of a pause, on average (default: %(default)s)")
     add("--spell", type=float, default=15, help="seconds until others are slow instead (default: %(default)s)")
     add("--seconds", type=float, default=60, help="the measured time (default: %(default)s)")

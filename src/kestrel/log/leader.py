@@ -10,7 +10,6 @@ from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.logtime import Dating
 from kestrel.log.messages import Ack, Append, Fitness, Handover, Probe, SwapRoute
-from kestrel.log.pace import SLOW_LOST
 from kestrel.log.peer import Peer, is_spare
 from kestrel.log.route import Route, Voter
 from kestrel.log.timing import Now
@@ -220,7 +219,7 @@ class Leader:
                 self._ask(Probe(), now)
         if self._stands_in_for != replica.plan.nodes[0]:
             self._stands_in_for = ""
-        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and usual.pace.lost < SLOW_LOST):
+        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and replica.pacing.has_recovered(usual.pace)):
             self._seen_slow_at = now.monotonic
         if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
             self._hand_over(voting, current, now)

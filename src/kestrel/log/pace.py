@@ -11,12 +11,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 SLOW_LOST = 0.2
+"""A slow loop loses this much more of its time than it usually does, and than its heir.
+
+It is a difference, and no ratio, since on small or shared machines even sound loops lose 15 to 25%.
+"""
 HARMFUL_WAIT_S = 0.005
 """A request passes its leader's loop four times, and waits this long each time."""
-RATIO = 2
-"""A clearly better loop loses this many times less."""
 MARGIN = 0.2
-"""It also has this much less `strain`, with the log added."""
+"""A clearly better loop also has this much less `strain`, with the log added."""
 ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 5.0, 80.0, 320.0
 """A replica that is slow within the first of these after it took the lead is taken to be so for the second, which
 doubles with each relapse. Under a CPU quota it loses no time until it leads, so the log would go round and round."""
@@ -44,7 +46,7 @@ class Pace(Struct, frozen=True, array_like=True, gc=False):
 
     def loses_far_more_than(self, other: "Pace") -> bool:
         """On crowded cores a loop waits in proportion to its work, so an idler one is judged as if it were as busy."""
-        return self.lost > RATIO * other.lost * max(1.0, self.busy / max(_LEAST_BUSY, other.busy))
+        return self.lost > SLOW_LOST + other.lost * max(1.0, self.busy / max(_LEAST_BUSY, other.busy))
 
 
 class Pacing:
@@ -87,6 +89,10 @@ class Pacing:
             if own.loses_far_more_than(pace) and pace.strain + self._cost + MARGIN < own.strain
         ]
         return sorted(able, key=lambda node: offers[node].strain)
+
+    def has_recovered(self, offer: Pace) -> bool:
+        """Whether the replica for which this one stands in is about as well as this one usually is."""
+        return offer.lost < self._usual_lost + SLOW_LOST / 2
 
     def gave_up(self, led_s: float, now: float) -> None:
         if led_s < ON_TRIAL_S and not self.failed_trial(now):

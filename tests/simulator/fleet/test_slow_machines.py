@@ -58,6 +58,25 @@ def test_a_slow_leader_and_a_slow_follower_leave_the_log_to_the_third_within_a_s
     simulate(seed, story)
 
 
+@pytest.mark.parametrize("seed", [0, 1])
+def test_the_slowest_hands_over_although_all_machines_lose_a_fifth_and_gets_its_log_back(seed):
+    async def story(world):
+        async with loaded(world):
+            (leader, *followers), before = world.plans[0].nodes, terms(world)
+            with slowed(world, *followers, slice_s=0.02, share=0.22):
+                with slowed(world, leader, slice_s=0.02, share=0.22):
+                    await asyncio.sleep(15)
+                assert terms(world) == before
+                with slowed(world, leader, share=0.55):
+                    await asyncio.sleep(1.5)
+                    assert world.routes[0].leader != leader
+                with slowed(world, leader, slice_s=0.02, share=0.22):
+                    await asyncio.sleep(HAND_BACK + 5)
+                assert world.routes[0].leader == leader and terms(world) == before + 2
+
+    simulate(seed, story)
+
+
 def test_a_log_goes_back_to_a_leader_that_has_recovered_and_no_plan_changes():
     async def story(world):
         async with loaded(world, machines=4, partitions=4) as traffic:
