@@ -1,9 +1,13 @@
 """What the meter makes of a modelled loop, and what a leader makes of the meter's figures."""
 
+import threading
+import time
+
 import pytest
 
 from kestrel.control.lost_time import PROBE_S, LoopMeter
 from kestrel.log.pace import LONGEST_REMEMBERED_S, ON_TRIAL_S, REMEMBERED_S, Pace, Pacing
+from kestrel.python import ThreadsTime
 
 STEP_S = 0.0005
 SLOW, WELL = Pace(0.45, 0.35, 0.03), Pace(0.8, 0.02, 0.004)
@@ -34,7 +38,7 @@ def test_a_busy_loop_that_is_stopped_half_the_time_suffers_within_half_a_second(
         return now % (2 * slice_s) < slice_s
 
     assert measure(0.022, is_stopped, 0.5)[-1].suffers
-    assert 0.3 < measure(0.022, is_stopped)[-1].lost < 0.6
+    assert 0.35 < measure(0.022, is_stopped)[-1].lost < 0.6
 
 
 @pytest.mark.parametrize("work_s", [0.0, 0.02, 0.049, 0.41])
@@ -61,14 +65,50 @@ def test_an_heir_must_be_clearly_better_with_the_log_added():
     assert not heirs(Pace(0.4, 0.4, 0.02), crowded=Pace(0.1, 0.1)), "it would wait as much, if it worked as much"
 
 
-def test_a_bad_moment_moves_nothing_on_a_host_that_is_always_unsteady():
-    pacing, unsteady, bad = Pacing(), Pace(0.7, 0.12, 0.008), Pace(0.65, 0.3, 0.02)
-    for tick in range(400):
-        pacing.measure(unsteady, unsteady, 0.1, tick / 20)
-    assert heirs(bad, well=WELL)
-    for own, better in (bad, []), (Pace(0.45, 0.45, 0.03), ["well"]):
-        pacing.measure(own, own, 0.1, 20.0)
-        assert pacing.better({"well": WELL}) == better
+def test_on_hosts_that_are_all_unsteady_a_bad_moment_moves_nothing_and_a_lasting_difference_does():
+    pacing, unsteady, bad = Pacing(), Pace(0.6, 0.18, 0.008), Pace(0.65, 0.34, 0.02)
+
+    def heirs_after(own, began, seconds):
+        for tick in range(round(10 * seconds)):
+            pacing.measure(own, own, 0.1, now := began + tick / 10)
+            pacing.compare({"other": unsteady}, now)
+        return pacing.better({"other": unsteady})
+
+    assert not heirs_after(unsteady, 0, 20) and not heirs_after(bad, 20, 1)
+    assert heirs_after(bad, 21, 2) and not heirs_after(unsteady, 23, 0.1)
+    assert heirs_after(Pace(0.45, 0.45, 0.03), 60, 0.1)
+
+
+@pytest.mark.parametrize(("each_core", "suffers"), [(1.0, False), (0.5, True)])
+def test_a_loop_that_only_its_own_workers_keep_from_its_core_does_not_suffer(each_core, suffers):
+    """Bug 1592. It still says that it would be a poor heir."""
+    meter, probe_s = LoopMeter(0.0, 0.0, 0.0), 0.0625
+    for probe in range(1, 20):
+        meter.probe(now := probe * probe_s, 0.0, now / 2)
+        meter.end_slot(now / 2, 0.0, each_core * probe_s)
+    assert meter.lasting.suffers == suffers and meter.recent.lost == pytest.approx(0.5)
+
+
+def test_the_time_of_threads_that_may_hold_the_interpreters_lock_is_not_lost():
+    threads, done, spun = ThreadsTime(), threading.Event(), threading.Event()
+
+    def spin():
+        while time.thread_time() < 0.05:
+            pass
+        spun.set()
+        done.wait()
+
+    threads.since_last()
+    (thread := threading.Thread(target=spin)).start()
+    spun.wait()
+    first_s, second_s = threads.since_last(), threads.since_last()
+    done.set()
+    thread.join()
+    assert first_s >= 0.05 > second_s
+    meter = LoopMeter(0.0, 0.0, 0.0)
+    meter.probe(0.2, 0.0, 0.05)
+    meter.end_slot(0.0, 0.15)
+    assert meter.recent.lost == pytest.approx(0.0)
 
 
 @pytest.mark.parametrize("runnable", [0.4, 1.0])

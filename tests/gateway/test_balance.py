@@ -1,3 +1,5 @@
+from itertools import groupby
+
 import pytest
 
 from kestrel.gateway.balance import FUTILE_ROUNDS, LASTING_ROUNDS, MOST_UNDER_TLS, REST_ROUNDS, Leaving, Shedding
@@ -33,10 +35,18 @@ def test_the_busiest_node_sheds_until_it_is_like_its_peers():
     assert 200 < senders < 400
 
 
-def test_it_rests_when_senders_have_nowhere_else_to_go():
+def test_it_rests_ever_longer_when_senders_have_nowhere_else_to_go():
     shedding = Shedding(has_tls=False)
-    rounds = [shedding.review(1000, 0.9, [0.2] * 5) for _ in range(FUTILE_ROUNDS + REST_ROUNDS + LASTING_ROUNDS)]
-    assert rounds[LASTING_ROUNDS - 1 :] == [300] * FUTILE_ROUNDS + [0] * REST_ROUNDS + [300]
+    rounds = [shedding.review(1000, 0.9, [0.2] * 5) for _ in range(4 * REST_ROUNDS)][LASTING_ROUNDS - 1 :]
+    runs = [len([*run]) for _, run in groupby(rounds)][:14]
+    assert set(runs[::2]) == {FUTILE_ROUNDS} and runs[1::2] == [2, 4, 8, 16, 32, REST_ROUNDS, REST_ROUNDS]
+
+
+def test_senders_that_a_slow_gateway_sends_over_stop_the_shedding_only_briefly():
+    shedding, senders = Shedding(has_tls=True), 800
+    for second in range(20):
+        senders += 40 * (3 <= second < 7) - shedding.review(senders, 0.9, [0.6] * 5)
+    assert senders < 700
 
 
 @pytest.mark.parametrize("earlier", [1, 3])
@@ -80,3 +90,10 @@ def test_a_slow_gateway_sends_its_senders_away_gradually_and_only_once_if_they_c
     assert max(gone) == 40 and sum(gone) == 500
     assert not any(leaving.review(0, False) for _ in range(20))
     assert leaving.review(100, True) == 8
+
+
+def test_a_slow_gateway_also_sends_away_the_senders_that_came_while_its_own_left():
+    leaving, senders = Leaving(), 500
+    for _ in range(80):
+        senders += 3 - leaving.review(senders, True)
+    assert senders < 70

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from kestrel.log.pace import Pace
+from kestrel.log.pace import LEAST_RUNNABLE, Pace
 
 PROBE_S = 0.004
 WORTH_PROBING = 0.1
@@ -21,7 +21,6 @@ SLOT_S, WINDOW_S = 0.05, 0.35
 MEMORY_S = 1.0
 """`recent` loses no less than the mean over this time, since the window may fall between two stops (bug 1591)."""
 TIMER_ERROR_S = 0.001
-_LEAST_RUNNABLE = 0.3
 _STALL_S = 0.25
 _STALLS, _STALLS_WITHIN_S = 3, 10.0
 """So many are no hiccup. They earn a leader grace, so its followers would wait out each further one."""
@@ -72,7 +71,7 @@ class LoopMeter:
         seconds, busy_s = now - self._slot_began, self._ran_s - self._ran_before_slot_s
         # A loop waits for a core only while it has work, so those waits are scaled to a full loop's.
         queued_s = waited_s - self._waited_s
-        queued_s /= min(1.0, max(_LEAST_RUNNABLE, (busy_s + queued_s) / seconds))
+        queued_s /= min(1.0, max(LEAST_RUNNABLE, (busy_s + queued_s) / seconds))
         lost_s = max(self._lost_s - threads_s, queued_s)
         for kept, kept_s in (slots, WINDOW_S), (self._remembered, MEMORY_S):
             kept.append(_Slot(seconds, busy_s, lost_s, self._waits, each_core_s))

@@ -96,7 +96,8 @@ class Shedding:
 class Leaving:
     """How many senders a gateway on a slow machine sends away in each step. Pure.
 
-    Senders that know no other gateway come straight back, so it sends away only as many as it had at first.
+    Senders that know no other gateway come straight back, so it sends away only as many as it had at first. It
+    begins again if their number has halved or doubled, since those have come from other gateways.
     """
 
     def __init__(self) -> None:
@@ -104,7 +105,8 @@ class Leaving:
 
     def review(self, senders: int, is_slow: bool) -> int:
         self._calm = 0 if is_slow else self._calm + 1
-        if self._calm > STEPS * LASTING_ROUNDS or not self._gone:
+        are_others = self._gone >= self._had and not self._had / 2 <= senders <= 2 * self._had
+        if self._calm > STEPS * LASTING_ROUNDS or not self._gone or are_others:
             self._had, self._gone = senders, 0
         leaving = min(senders, math.ceil(LEAVING_SHARE * self._had), self._had - self._gone) if is_slow else 0
         self._gone += leaving

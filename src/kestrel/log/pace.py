@@ -11,18 +11,21 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 SLOW_LOST = 0.2
-"""A slow loop loses this much more of its time than it usually does, and than its heir.
-
-It is a difference, and no ratio, since on small or shared machines even sound loops lose 15 to 25%.
-"""
 HARMFUL_WAIT_S = 0.005
 """A request passes its leader's loop four times, and waits this long each time."""
+LASTING_EXCESS, EXCESS_OVER_S = 0.1, 2.0
+"""A loop that loses this much more than another, on average over this time, is slower too.
+
+On small or shared machines even sound loops lose 15 to 25%, so no loop there loses far more than another.
+"""
 MARGIN = 0.2
 """A clearly better loop also has this much less `strain`, with the log added."""
 ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 5.0, 80.0, 320.0
 """A replica that is slow within the first of these after it took the lead is taken to be so for the second, which
 doubles with each relapse. Under a CPU quota it loses no time until it leads, so the log would go round and round."""
-_LEAST_BUSY, _USUAL_OVER_S = 0.1, 10.0
+LEAST_RUNNABLE = 0.3
+"""A loop that has less work shows only a part of what it would wait for crowded cores."""
+_LEAST_BUSY = 0.1
 
 
 class Pace(Struct, frozen=True, array_like=True, gc=False):
@@ -44,9 +47,13 @@ class Pace(Struct, frozen=True, array_like=True, gc=False):
         """Lost time weighs more: it delays every hop, and it hides work that is waiting."""
         return self.busy + 3 * self.lost
 
+    def lost_if_as_busy(self, other: "Pace") -> float:
+        return self.lost * max(1.0, min(other.busy, LEAST_RUNNABLE) / max(_LEAST_BUSY, self.busy))
+
     def loses_far_more_than(self, other: "Pace") -> bool:
-        """On crowded cores a loop waits in proportion to its work, so an idler one is judged as if it were as busy."""
-        return self.lost > SLOW_LOST + other.lost * max(1.0, self.busy / max(_LEAST_BUSY, other.busy))
+        """So much that a moment shows it."""
+        lost = other.lost_if_as_busy(self)
+        return self.lost > lost + max(lost, SLOW_LOST)
 
 
 class Pacing:
@@ -55,19 +62,26 @@ class Pacing:
     def __init__(self) -> None:
         self.suffering_since = math.inf
         self._recent = self._lasting = Pace()
-        self._cost = self._trial_lost = self._remembered_s = self._measured_at = 0.0
-        self._usual_lost = 0.0
-        """While it is not slow. On hosts that are all unsteady, each has bad moments, and moving gains nothing."""
-        self._trial_counts_until = -math.inf
+        self._cost = self._trial_lost = self._remembered_s = 0.0
+        self._leads_others = False
+        self._excesses: dict[str, float] = {}
+        """While it leads: how much more than each follower it has lately lost."""
+        self._compared_at = self._trial_counts_until = -math.inf
 
-    def measure(self, recent: Pace, lasting: Pace, cost: float, now: float) -> None:
+    def measure(self, recent: Pace, lasting: Pace, cost: float, now: float, leads_others: bool = False) -> None:
         """`lasting` leaves out a single hiccup. `cost` is the share of a loop that leading adds to following."""
         self._recent, self._lasting, self._cost = recent, lasting, min(cost, lasting.busy)
         self.suffering_since = min(self.suffering_since, now) if lasting.suffers else math.inf
-        if lasting.lost < SLOW_LOST:
-            weight = -math.expm1(-min(1.0, now - self._measured_at) / _USUAL_OVER_S)
-            self._usual_lost += weight * (lasting.lost - self._usual_lost)
-        self._measured_at = now
+        self._leads_others = leads_others
+
+    def compare(self, offers: Mapping[str, Pace], now: float) -> None:
+        """A leader calls it several times a second."""
+        own, passed_s = self._recent, now - self._compared_at
+        known, self._excesses, self._compared_at = self._excesses if passed_s < EXCESS_OVER_S else {}, {}, now
+        weight = -math.expm1(-passed_s / EXCESS_OVER_S)
+        for node, pace in offers.items():
+            excess = own.lost - pace.lost_if_as_busy(own)
+            self._excesses[node] = known[node] + weight * (excess - known[node]) if node in known else 0.0
 
     def failed_trial(self, now: float) -> bool:
         return now < self._trial_counts_until
@@ -81,18 +95,22 @@ class Pacing:
     def better(self, offers: Mapping[str, Pace]) -> list[str]:
         """The replicas that would clearly do better with this log, the best first."""
         own = self._lasting
-        if not own.suffers or own.lost < self._usual_lost + SLOW_LOST:
+        if not own.suffers:
             return []
         able = [
             node
             for node, pace in offers.items()
-            if own.loses_far_more_than(pace) and pace.strain + self._cost + MARGIN < own.strain
+            if own.loses_far_more_than(pace) or self._excesses.get(node, 0.0) > LASTING_EXCESS
+            if pace.strain + self._cost + MARGIN < own.strain
         ]
         return sorted(able, key=lambda node: offers[node].strain)
 
-    def has_recovered(self, offer: Pace) -> bool:
-        """Whether the replica for which this one stands in is about as well as this one usually is."""
-        return offer.lost < self._usual_lost + SLOW_LOST / 2
+    def would_return_to(self, offer: Pace) -> bool:
+        """Whether a stand-in should give the log back, if the slow replica stays like this.
+
+        A machine loses less without its log, so that is a risk. It is worth it only to a node that leads other logs.
+        """
+        return self._leads_others and offer.lost < min(self._recent.lost, SLOW_LOST) + LASTING_EXCESS
 
     def gave_up(self, led_s: float, now: float) -> None:
         if led_s < ON_TRIAL_S and not self.failed_trial(now):

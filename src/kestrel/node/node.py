@@ -273,9 +273,10 @@ class Node:
 
     def _tell_pace(self) -> None:
         meter, now = self.pulse.meter, time.monotonic()
+        leads_several = sum(each.replica.leader is not None for each in self.partitions.values()) > 1
         for number, partition in self.partitions.items():
             cost = (1 - STANDBY) * self.efforts.of_logs.get(number, IDLE).cores
-            partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now)
+            partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now, leads_several)
 
     async def _watch_health(self) -> None:
         saturation = Saturation(len(os.sched_getaffinity(0)))
