@@ -17,4 +17,6 @@ Handovers of three logs in 60 s, with all three machines slow, one seed each:
 | 0.4 | 0.2 | 0.8 | 3 | 0 |
 | 0.2 to 0.5, three more | 0.05 to 0.25 | 0.6 to 0.8 | 0 | 0 |
 
-**The price.** If a leader's only sound follower has only just recovered, the handover comes up to a second later. `benchmarks.noisy` was not run with this.
+**The price.** If a leader's only sound follower has only just recovered, the handover comes up to a second later. That made some handovers of `benchmarks.noisy` late.
+
+**Later** the rule was replaced: a follower states no less than its mean loss over the last second. The same tests pass. See [lost time](../lost-time.md#the-third-version).

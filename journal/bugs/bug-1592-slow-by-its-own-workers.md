@@ -1,4 +1,4 @@
-# Bug 1592: a node that its own workers crowd out is named slow (open)
+# Bug 1592: a node that its own workers crowd out is named slow
 
 **Found by** a model that wrote none of the code, in a test that had been changed: it now asks only whether such a node is ailing.
 
@@ -7,4 +7,7 @@ Status then names its processor, and its logs may move, although their steps fol
 
 **What bounds it.** Steps and serving run at a low priority. No log moves between saturated machines, and an heir that is slow within 10 s is avoided for 80 s.
 
-**Not fixed.** Taking the children's CPU time off the loss would hide real losses wherever they run on other cores.
+**Fix.** Taking the children's CPU time off the loss would hide real losses wherever they run on other cores. So the loss by which a node judges itself is only capped, at the share of its cores
+that its own processes did not use. On one core that they fill, that is nothing. On many cores the cap never applies. The node still tells its leaders all that it loses, since it would be a poor heir.
+
+**Still possible:** two nodes that share one core each count the other's work as lost.

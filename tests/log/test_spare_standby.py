@@ -67,14 +67,17 @@ def test_a_leader_that_loses_time_hands_over_unless_it_and_its_heirs_are_all_sat
     assert leader.fenced is hands_over
 
 
-@pytest.mark.parametrize(("free", "is_saturated"), [(0.25, False), (0.1, True)])
-def test_a_large_machine_is_saturated_only_if_few_cores_are_free(free, is_saturated):
-    saturation = Saturation(cores=32)
-    assert [saturation.observe(free, 0.9, now) for now in range(10)][-1] is is_saturated
+@pytest.mark.parametrize(
+    ("cores", "free", "stolen", "is_saturated"),
+    [(32, 0.1, 0, False), (32, 0.03, 0, True), (4, 0.35, 0, False), (4, 0.1, 0.45, False), (3, 0.25, 0, True)],
+)
+def test_a_machine_is_saturated_only_if_the_load_leaves_about_a_core_or_less(cores, free, stolen, is_saturated):
+    saturation = Saturation(cores)
+    assert [saturation.observe(free, 0.9, now, stolen) for now in range(10)][-1] is is_saturated
 
 
 def test_saturation_must_last_and_be_partly_the_nodes_own_and_it_ends_slowly():
-    saturation, seconds = Saturation(cores=4), iter(range(10_000))
+    saturation, seconds = Saturation(cores=3), iter(range(10_000))
 
     def after(length_s, free, loop=0.6):
         return [saturation.observe(free, loop, next(seconds)) for _ in range(int(length_s))][-1]

@@ -34,8 +34,8 @@ SATURATED_FREE, SATURATED_AFTER_S = 0.4, 3.0
 count as free, so a machine that is quite full still shows a quarter."""
 RELIEVED_FREE, RELIEVED_AFTER_S = 0.55, 20.0
 """The same for the way back. The folds that are then built again must not saturate it."""
-_MANY_CORES = 12
-"""On a larger machine those shares are of this many, since ten free cores are room whatever their share."""
+_MANY_CORES = 3
+"""On a larger machine those shares are of this many, since a loop can use only one of the free cores."""
 _BUSY_LOOP = 0.3
 _EVERY_S, _CORES_EVERY_S = 0.3, 2.0
 _STEP_MEMORY_S = 30.0
@@ -136,8 +136,9 @@ class Saturation:
         self._scale = max(1.0, cores / _MANY_CORES)
         self._is_saturated, self._agreed_at = False, math.inf
 
-    def observe(self, free_share: float, loop_share: float, now: float) -> bool:
-        free_share *= self._scale
+    def observe(self, free_share: float, loop_share: float, now: float, stolen_share: float = 0.0) -> bool:
+        """What a host withholds makes a machine slow, and not saturated: there a handover does help."""
+        free_share = (free_share + stolen_share) * self._scale
         if self._is_saturated:
             differs, patience_s = free_share > RELIEVED_FREE or loop_share < _BUSY_LOOP / 2, RELIEVED_AFTER_S
         else:
@@ -154,6 +155,8 @@ class FreeCores:
 
     def __init__(self) -> None:
         self._share, self._due_at, self._free_s, self._all_s = 0.0, -math.inf, 0.0, 0.0
+        self.stolen = self._stolen_s = 0.0
+        """The share that the host withheld, in the time that the last answer covers."""
 
     def share(self, now: float) -> float:
         """While the kernel's figures can't be read, the last answer stands."""
@@ -166,7 +169,9 @@ class FreeCores:
             own = [times for core, times in enumerate(every) if core in allowed] or every
             free_s = sum(each.idle + each.iowait + each.nice for each in own)
             all_s = free_s + sum(each.user + each.system + each.irq + each.softirq + each.steal for each in own)
+            stolen_s = sum(each.steal for each in own)
             if all_s > self._all_s:
+                self.stolen = (stolen_s - self._stolen_s) / (all_s - self._all_s)
                 self._share = (free_s - self._free_s) / (all_s - self._all_s)
-            self._free_s, self._all_s = free_s, all_s
+            self._free_s, self._stolen_s, self._all_s = free_s, stolen_s, all_s
         return self._share

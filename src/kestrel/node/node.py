@@ -282,7 +282,8 @@ class Node:
         saturation = Saturation(len(os.sched_getaffinity(0)))
         while True:
             self.full, now = self._shortage(), time.monotonic()
-            is_saturated = saturation.observe(self._free_cores.share(now), self.pulse.meter.recent.busy, now)
+            cores = self._free_cores
+            is_saturated = saturation.observe(cores.share(now), self.pulse.meter.recent.busy, now, cores.stolen)
             for partition in self.partitions.values():
                 partition.replica.saturated = is_saturated
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
