@@ -14,7 +14,7 @@ from kestrel.cluster.leaders import Leaders
 from kestrel.errors import KestrelError
 from kestrel.http.messages import Request
 from kestrel.names import partition_of
-from kestrel.serving import publish, source
+from kestrel.serving import publish, referrals, source
 from kestrel.serving.messages import Fetched, Fetches, Update
 from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.times import parse_minute, parse_time
@@ -108,7 +108,12 @@ def installed():
         node.network.handlers[Fetches] = as_call(node.network.handlers[Fetches])
         node.serving = ServingProcess(node)
 
+    def half_of_the_time(partition, real=referrals.standbys_with_room):
+        return real(partition) if _now() // 7 % 2 else []
+
     with contextlib.ExitStack() as stack:
+        eager = {"LEAST_SENDERS": 1, "LEAST_BUSY": 0, "MARGIN": 0, "standbys_with_room": half_of_the_time}
+        stack.enter_context(patch.multiple(referrals, **eager))
         stack.enter_context(patch.object(Process, "__init__", start_with_serving))
         stack.enter_context(patch.object(Background, "prepare", lambda *_: None, create=True))
         for module in TIMED:
@@ -223,9 +228,7 @@ class Follower(Dashboard):
         world = self.world
         while True:
             serving = world.processes[world.random.choice(world.names)].serving
-            query = {"advertiser": self.advertiser, "from": self.first_minute() * 60_000}
-            query |= {"after": self.cursors[self.advertiser], "delta": str(self.delta).lower()}
-            opening = serving.spawn(_settled(serving.reads.stream, _request(STREAM, query)))
+            opening = serving.spawn(_settled(serving.reads.stream, self.request()))
             await asyncio.wait([opening], timeout=8)
             if not opening.cancel() and not opening.cancelled():
                 try:
@@ -234,6 +237,10 @@ class Follower(Dashboard):
                     if DISCARD in str(error):
                         self.start_over(self.advertiser)
             await asyncio.sleep(world.random.uniform(0, 1))
+
+    def request(self):
+        query = {"advertiser": self.advertiser, "from": self.first_minute() * 60_000}
+        return _request(STREAM, query | {"after": self.cursors[self.advertiser], "delta": str(self.delta).lower()})
 
     async def _follow(self, feed):
         world, self._shown = self.world, {}

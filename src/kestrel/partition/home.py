@@ -29,6 +29,7 @@ from kestrel.timeline.timeline import Timeline
 
 RECOUNTING = "recounting open windows"
 WARM_ON_DEMAND_S = 60.0
+CATCH_UP_S = 0.05
 LEADERLESS_S = 2.0
 """Readers hurry a large fold only after this long without a leader, whose own fold would be ready as soon."""
 STRIPES_FIRST_S = 20.0
@@ -83,6 +84,14 @@ class Home(Shard):
         if self.timeline.spread.stripes:  # A round ends with a commit, which confirms the leadership too.
             self._leader()
             await self.rounds.await_complete()
+
+    async def apply_committed(self) -> None:
+        """For a standby, which would otherwise let the log gather. It waits only for a moment."""
+        commit, until = self.replica.commit, self.node.now().monotonic + CATCH_UP_S
+        while self.state.position < commit and self.node.now().monotonic < until:
+            self._fold_due_at = 0.0
+            self.node.replication.wake(self)
+            await asyncio.sleep(CATCH_UP_S / 25)
 
     def next_step(self, scale: float = 1) -> Bounds | None:
         return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at), scale)

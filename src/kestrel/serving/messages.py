@@ -102,7 +102,9 @@ class Fetches(Struct, frozen=True):
     """Other busy processes are fetching at this moment too."""
     standing: Annotated[tuple[tuple[int, int], ...], levels.Since(7, ignorable=True)] = ()
     """The numbers of those that the leader may go on answering for a while, each time from its last answer's position.
-    Each comes with a key, and replaces the sender's earlier fetch with that key."""
+    Each comes with a key, and replaces the sender's earlier fetch with that key.
+    One with `at_least` is for a standby."""
+    takes_referrals: Annotated[bool, levels.Since(7, ignorable=True)] = False
 
 
 class Update(Struct, frozen=True, array_like=True):
@@ -139,6 +141,8 @@ class Fetched(Struct, frozen=True, array_like=True):
     """A standing fetch had been at the leader for at least this long when the snapshot was taken."""
     goes_on: Annotated[bool, levels.Since(7)] = False
     """Another answer will follow under this number."""
+    standby: Annotated[str, levels.Since(7)] = ""
+    """The next standing fetch should go there. See `referrals.py`."""
 
 
 @topic(0xE18383FA)

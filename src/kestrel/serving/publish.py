@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import filterfalse
 from typing import TYPE_CHECKING, NamedTuple
+from zlib import crc32
 
 from msgspec.structs import astuple, replace
 
@@ -20,7 +21,7 @@ from kestrel.counting.spaces import VIEW_KEYS
 from kestrel.errors import KestrelError, NotLeader
 from kestrel.fastpath.state import State
 from kestrel.net.session import Session
-from kestrel.serving import source, top
+from kestrel.serving import referrals, source, top
 from kestrel.serving.direct import TOPS
 from kestrel.serving.exact import decode_outcomes, read_ranges, source_of
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -99,6 +100,8 @@ class _Shared(NamedTuple):
     rendered: _Rendered
     closed_until: int
     made_at: float
+    standbys: list[str]
+    """Those that standing fetches may be referred to."""
 
 
 class _Asked(NamedTuple):
@@ -108,7 +111,14 @@ class _Asked(NamedTuple):
     key: tuple[str, int] | None
     """Of a standing fetch."""
     arrived: float
+    takes_referral: bool
     answers: int = 0
+
+
+class _Kind(NamedTuple):
+    partition: int
+    confirm: bool
+    for_standby: bool
 
 
 def install(node: Host) -> None:
@@ -123,34 +133,45 @@ class _Publisher:
 
     def __init__(self, node: Host) -> None:
         self._node = node
-        self._waiting: dict[tuple[int, bool], list[_Asked]] = {}
+        self._waiting: dict[_Kind, list[_Asked]] = {}
         self._standing: dict[tuple[str, int], _Asked] = {}
         """The latest under each key. It waits for an answer, or rests until the next update."""
         self._resting: list[_Asked] = []
+        self._senders: dict[str, float] = {}
+        """When each process last sent a standing fetch, the latest last."""
         self._rendering = asyncio.Lock()
 
     def take(self, session: Session, request: Fetches) -> None:
         keys, now = dict(request.standing), time.monotonic()
         for number, fetch in request.fetches.items():
             key = (session.peer, keys[number]) if number in keys and fetch.may_stand else None
-            self._add(asked := _Asked(session, number, fetch, key, now), request.on_tick)
+            self._add(asked := _Asked(session, number, fetch, key, now, request.takes_referrals), request.on_tick)
             if key:
                 self._standing[key] = asked
+        if keys:
+            self._senders.pop(session.peer, None)
+            self._senders[session.peer] = now
+            while self._senders[oldest := next(iter(self._senders))] < now - 2 * referrals.LONGEST_S:
+                del self._senders[oldest]
 
     def _add(self, asked: _Asked, on_tick: bool = False) -> None:
-        if (kind := (asked.fetch.partition, asked.fetch.confirm)) not in self._waiting:
+        fetch = asked.fetch
+        if (kind := _Kind(fetch.partition, fetch.confirm, fetch.at_least is not None)) not in self._waiting:
             self._waiting[kind] = []
-            self._node.spawn(self._answer_all(*kind, on_tick))
+            self._node.spawn(self._answer_all(kind, on_tick))
         self._waiting[kind].append(asked)
 
-    async def _answer_all(self, partition: int, confirm: bool, on_tick: bool) -> None:
-        if confirm and on_tick:
+    async def _answer_all(self, kind: _Kind, on_tick: bool) -> None:
+        if kind.for_standby:
+            if partition := self._node.homes.get(kind.partition):
+                await partition.apply_committed()
+        elif kind.confirm and on_tick:
             await asyncio.sleep(_GATHER_S)
-        elif not confirm:
+        elif not kind.confirm:
             with contextlib.suppress(NotLeader):
-                await self._node.leading(partition).rounds.await_running()
-        waiting = self._waiting.pop((partition, confirm))
-        may_answer = not confirm or await _still_leads(self._node, partition)
+                await self._node.leading(kind.partition).rounds.await_running()
+        waiting = self._waiting.pop(kind)
+        may_answer = not kind.confirm or await _still_leads(self._node, kind.partition)
         until, shared = time.monotonic() + _SLICE_S, list[_Shared]()
         for asked in waiting:
             if asked.key:
@@ -170,16 +191,18 @@ class _Publisher:
 
     def _send_standing(self, key: tuple[str, int], asked: _Asked, draft: Draft, shared: _Shared) -> None:
         """Its successor is the fetch that its sender would make next."""
-        update, session = draft.update, asked.session
+        update, session, standbys = draft.update, asked.session, shared.standbys
         is_plain = draft.size < _STANDING_BYTES and update.changed is not None and not update.large
-        goes_on = is_plain and asked.answers + 1 < STANDING_ANSWERS and not session.closed
-        session.send(Fetched(asked.number, update, shared.made_at - asked.arrived, goes_on))
+        may_refer = is_plain and asked.takes_referral and update.watermark.age_ms is not None
+        standby = standbys[crc32(session.peer.encode()) % len(standbys)] if standbys and may_refer else ""
+        goes_on = is_plain and not standby and asked.answers + 1 < STANDING_ANSWERS and not session.closed
+        session.send(Fetched(asked.number, update, shared.made_at - asked.arrived, goes_on, standby))
         if goes_on:
             if not self._resting:
                 self._node.spawn(self._repeat())
             fetch = replace(asked.fetch, since=update.watermark.position, closed_until=shared.closed_until)
-            self._standing[key] = _Asked(session, asked.number, fetch, key, asked.arrived, asked.answers + 1)
-            self._resting.append(self._standing[key])
+            self._standing[key] = successor = asked._replace(fetch=fetch, answers=asked.answers + 1)
+            self._resting.append(successor)
 
     async def _repeat(self) -> None:
         await asyncio.sleep(until_next(FASTEST_UPDATE_S, AFTER_TURN_S))
@@ -190,13 +213,20 @@ class _Publisher:
     def _answer(self, fetch: Fetch, shared: list[_Shared]) -> Draft | None:
         """`shared` holds one at most."""
         with _surviving():
-            partition = self._node.leading(fetch.partition)
-            if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
-                self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
+            node, is_standby = self._node, fetch.at_least is not None
+            if (partition := node.homes.get(fetch.partition) if is_standby else node.leading(fetch.partition)) is None:
+                return None
+            replay = partition.timeline.replay
+            if replay and replay.governs is not None and not (fetch.confirm or is_standby):
+                node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
             if not shared:
-                now = time.monotonic()
-                shared.append(_Shared(source.watermark(partition), {}, partition.timeline.closed_until, now))
-            return _read(partition, fetch, fetch.confirm, shared[0].mark, shared[0].rendered)
+                may_refer = len(self._senders) >= referrals.LEAST_SENDERS and not is_standby
+                now, standbys = time.monotonic(), referrals.standbys_with_room(partition) if may_refer else []
+                mark = source.watermark(partition, fetch)
+                shared.append(_Shared(mark, {}, partition.timeline.closed_until, now, standbys))
+            draft = _read(partition, fetch, fetch.confirm, shared[0].mark, shared[0].rendered)
+            # A standby's notes begin with the first fetch. The leader can spare the sender a new start.
+            return None if is_standby and draft.update.changed is None else draft
         return None
 
     async def stand_in(self, fetch: Fetch) -> Update:

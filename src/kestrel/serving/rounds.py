@@ -20,10 +20,11 @@ from kestrel import metrics
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.net.session import Session
 from kestrel.overload import Level, Overload
-from kestrel.serving import source
+from kestrel.serving import referrals, source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
+from kestrel.serving.referrals import Referral
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next, uptime
 
 CROWD = 8
@@ -59,11 +60,21 @@ class _Asked(NamedTuple):
     """The same moment as an `uptime`."""
     stands: bool = False
     """It has been answered, and its leader goes on from there. So another fetch may replace it at any time."""
+    referral: Referral | None = None
+    """If it went to a standby."""
+
+    def is_awaited(self, leader: str, now: float) -> bool:
+        asked = self.referral.leader if self.referral else self.session.peer
+        return asked == leader and not self.session.closed and now < self.sent + FETCH_TIMEOUT_S
 
 
 def _is_repeated(fetch: Fetch, standing: Fetch) -> bool:
     """The leader knows what was closed at its own last answer."""
     return replace(fetch, closed_until=standing.closed_until) == standing
+
+
+def _is_overdue(channel: Channel, now: float) -> bool:
+    return channel.unanswered_since is not None and now > channel.unanswered_since + referrals.PATIENCE_S
 
 
 class Rounds:
@@ -82,6 +93,10 @@ class Rounds:
         self._timer: asyncio.TimerHandle | None = None
         self._numbers = count()
         self._asked: dict[Channel, _Asked] = {}
+        self._referrals: dict[Channel, Referral] = {}
+        """Each is for its channel's next fetch."""
+        self._wary_until: dict[str, float] = {}
+        """By leader."""
         self._stand_ins: dict[Channel, dict[int, asyncio.Task[None]]] = {}
         """By the cursor that each asks for."""
         self._update_s, self._update_at, self._review_at, self._round_at = UPDATE_S, 0.0, 0.0, 0.0
@@ -126,19 +141,23 @@ class Rounds:
         """Returns whether a channel has waited since before this round, or can't reach its leader."""
         batches: defaultdict[Session, dict[int, Fetch]] = defaultdict(dict)
         standing: defaultdict[Session, list[tuple[int, int]]] = defaultdict(list)
-        leaders, stalled, may_stand = self._host.leaders, False, self.period_s() == FASTEST_UPDATE_S
+        stalled, may_stand = False, self.period_s() == FASTEST_UPDATE_S
         for key, channel in enumerate(self.channels):
-            leader, asked = leaders.leader_of(channel.partition), self._asked.get(channel)
-            if asked and (asked.session.peer != leader or asked.session.closed or now >= asked.sent + FETCH_TIMEOUT_S):
+            leader, asked = self._host.leaders.leader_of(channel.partition), self._asked.get(channel)
+            if asked and asked.referral and (asked.session.closed or _is_overdue(channel, now)):
+                self._wary_until[leader], asked = now + referrals.WARY_S, None
+            if asked and not asked.is_awaited(leader, now):
                 asked = None
             fetch = asked.fetch if asked and not asked.stands else channel.request()
             if not asked or (asked.stands and fetch and not _is_repeated(fetch, asked.fetch)):
                 self._asked.pop(channel, None)
-                if fetch and leader and (session := self._host.network.session_with(leader, bool(fetch.large))):
-                    asked = self._asked[channel] = _Asked(next(self._numbers), fetch, session, now, uptime())
-                    batches[session][asked.number] = fetch
-                    if may_stand and channel.streams and fetch.may_stand:
-                        standing[session].append((asked.number, key))
+                stands = bool(fetch and may_stand and channel.streams and fetch.may_stand)
+                if fetch and leader and (asked := self._address(channel, fetch, leader, stands, now)):
+                    self._asked[channel] = asked
+                    sent = replace(fetch, at_least=fetch.since) if asked.referral else fetch
+                    batches[asked.session][asked.number] = sent
+                    if stands:
+                        standing[asked.session].append((asked.number, key))
             if fetch is None:
                 self._stop_waiting(channel)
             elif source.is_doubted(self._host, channel.partition):
@@ -150,8 +169,17 @@ class Rounds:
                 stalled = True
                 self._doubt(channel, fetch, now > channel.unanswered_since + source.DOUBT_S)
         for session, fetches in batches.items():
-            session.send(Fetches(fetches, on_tick, tuple(standing[session])))
+            takes_referrals = bool(standing[session]) and now >= self._wary_until.get(session.peer, now)
+            session.send(Fetches(fetches, on_tick, tuple(standing[session]), takes_referrals))
         return stalled
+
+    def _address(self, channel: Channel, fetch: Fetch, leader: str, stands: bool, now: float) -> _Asked | None:
+        """None while there is no connection."""
+        network, referral = self._host.network, self._referrals.pop(channel, None)
+        if referral and stands and referral.leader == leader and (session := network.session_with(referral.standby)):
+            return _Asked(next(self._numbers), fetch, session, now, uptime(), referral=referral)
+        session = network.session_with(leader, bool(fetch.large))
+        return _Asked(next(self._numbers), fetch, session, now, uptime()) if session else None
 
     def _doubt(self, channel: Channel, fetch: Fetch, overdue: bool) -> None:
         """Asks the replicas who leads, and at length to stand in for readers with a cursor."""
@@ -179,20 +207,39 @@ class Rounds:
         if channel is None:
             return
         asked, answered = self._asked.pop(channel), time.monotonic()
-        if isinstance(reply.outcome, Update):
-            self._stop_waiting(channel)
-            channel.take(asked.fetch, reply.outcome, min(asked.began + reply.waited_s, uptime()))
-            if reply.goes_on:
-                fetch = replace(asked.fetch, since=reply.outcome.watermark.position)
-                self._asked[channel] = _Asked(asked.number, fetch, asked.session, asked.sent, asked.began, True)
+        if asked.referral:
+            self._take_from_standby(channel, asked, asked.referral, reply)
+        elif isinstance(update := reply.outcome, Update):
+            began = min(asked.began + reply.waited_s, now := uptime())
+            self._take_update(channel, asked, update, began, reply.goes_on)
+            if reply.standby:
+                self._referrals[channel] = Referral(asked.session.peer, reply.standby, update.watermark, began, now)
         else:
-            if reply.outcome is not None:
-                channel.refuse(Unavailable(reply.outcome))
+            if update is not None:
+                channel.refuse(Unavailable(update))
             self._host.leaders.doubt(channel.partition)
             self._wake_in(TICK_S / 2)
         if metrics.is_sampled():
             _WAITS.labels("fetch").observe(answered - asked.sent - reply.waited_s * asked.stands)
             _WAITS.labels("write").observe(time.monotonic() - answered)
+
+    def _take_update(self, channel: Channel, asked: _Asked, update: Update, began: float, goes_on: bool) -> None:
+        self._stop_waiting(channel)
+        channel.take(asked.fetch, update, began)
+        if goes_on:
+            fetch = replace(asked.fetch, since=update.watermark.position)
+            self._asked[channel] = asked._replace(fetch=fetch, stands=True)
+
+    def _take_from_standby(self, channel: Channel, asked: _Asked, referral: Referral, reply: Fetched) -> None:
+        """Whatever else a standby says, the leader is asked next."""
+        now = uptime()
+        dated = referral.dated(reply.outcome, now) if isinstance(reply.outcome, Update) else None
+        if lags := not dated or referral.lags(dated[1], now):
+            self._wary_until[referral.leader] = time.monotonic() + referrals.WARY_S
+        if dated:
+            self._take_update(channel, asked, *dated, reply.goes_on and not lags)
+        else:
+            self.wake()
 
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
         with contextlib.suppress(KestrelError):

@@ -1,0 +1,122 @@
+"""Streams whose updates come from a standby. Every run with serving processes has them half of the time."""
+
+import asyncio
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+
+from kestrel.log.pace import Pace
+from kestrel.partition.home import Home
+from kestrel.serving import referrals, rounds
+from kestrel.serving.messages import Update
+from kestrel.serving.render import Watermark
+from tests.simulator.oracle import Broken
+from tests.simulator.run import simulate
+from tests.simulator.serving import Follower
+from tests.simulator.test_named_failures import SEED, Scene
+
+REAL = {name: getattr(referrals, name) for name in ("LEAST_BUSY", "MARGIN", "standbys_with_room")}
+
+
+def play(script):
+    """It is given a scene with one stream, and the number of updates that have come from leaders and from standbys."""
+    take, updates = rounds.Rounds._take_update, Counter()
+
+    def counted(self, channel, asked, *arguments):
+        updates["standby" if asked.referral else "leader"] += 1
+        take(self, channel, asked, *arguments)
+
+    async def story(world):
+        await (scene := Scene(world)).send("first")
+        await asyncio.sleep(10)
+        reader = Follower(world, "acme", False)
+        with patch.object(referrals, "standbys_with_room", REAL["standbys_with_room"]):
+            stream = await scene.leader.serving.reads.stream(reader.request())
+            stream.attach(reader)
+            await asyncio.sleep(5)
+            updates.clear()
+            await script(scene, reader, updates)
+
+    with patch.object(rounds.Rounds, "_take_update", counted):
+        simulate(SEED, story, serving=True)
+
+
+async def longest_wait_s(scene, reader, events=20):
+    loop, waits = scene.world.loop, []
+    for number in range(events):
+        await scene.send(f"e{number}")
+        began, position = loop.time(), scene.timeline.position
+        while reader.cursors["acme"] < position:
+            await asyncio.sleep(0.005)
+        waits.append(loop.time() - began)
+        await asyncio.sleep(0.21)
+    return max(waits)
+
+
+def test_a_standby_sends_most_updates_and_soon():
+    async def script(scene, reader, updates):
+        assert await longest_wait_s(scene, reader) < 0.45
+        assert updates["standby"] > 3 * updates["leader"] > 0
+
+    play(script)
+
+
+def test_streams_go_back_to_the_leader_if_its_standbys_stop_answering():
+    async def script(scene, reader, updates):
+        with patch.object(Home, "apply_committed", lambda _: asyncio.sleep(100)):
+            await asyncio.sleep(0.2)
+            updates.clear()
+            assert await longest_wait_s(scene, reader) < 0.6
+        assert not updates["standby"]
+
+    play(script)
+
+
+def test_a_standby_that_stands_still_would_be_caught_if_its_updates_were_not_dated():
+    dated = referrals.Referral.dated
+
+    def as_new(self, update, now):
+        return dated(self._replace(began=now - 0.001, taken_at=now, mark=update.watermark), update, now)
+
+    async def script(scene, reader, updates):
+        others = [name for name in scene.world.names if name != scene.leader.name]
+        with patch("kestrel.serving.publish.STANDING_ANSWERS", 10_000):
+            await asyncio.sleep(3)
+            for name in others:
+                scene.world.processes[name].partitions[scene.number]._apply = lambda _: False
+            await asyncio.sleep(8)
+
+    play(script)
+    with patch.object(referrals.Referral, "dated", as_new), pytest.raises(Broken, match="P4"):
+        play(script)
+
+
+@pytest.mark.parametrize(
+    ("own", "theirs", "is_referred"),
+    [
+        (Pace(0.7, 0.1), Pace(0.4, 0.1), True),
+        (Pace(0.3, 0.0), Pace(0.1, 0.0), False),
+        (Pace(0.7, 0.1), Pace(0.6, 0.15), False),
+        (Pace(0.9, 0.1), Pace(0.2, 0.4), False),
+    ],
+)
+def test_only_a_busy_leader_refers_and_only_to_a_standby_that_has_room(own, theirs, is_referred):
+    async def script(scene, *_):
+        home = scene.leader.partitions[scene.number]
+        home.replica.pacing.measure(own, own, 0, 0)
+        for peer in home.replica.leader.peers.values():
+            peer.pace = theirs
+        with patch.multiple(referrals, **REAL):
+            assert len(referrals.standbys_with_room(home)) == 2 * is_referred
+
+    play(script)
+
+
+@pytest.mark.parametrize(
+    ("as_of", "now", "age_s"), [(1000, 10.5, 0.55), (1400, 10.5, 0.15), (9000, 10.5, None), (4000, 13.1, None)]
+)
+def test_an_update_is_dated_from_the_leaders_unless_that_is_old_or_log_time_has_jumped(as_of, now, age_s):
+    referral = referrals.Referral("n0", "n1", Watermark(5, 1000, 0, 0, 50), 10.0, 10.01)
+    dated = referral.dated(Update(Watermark(6, as_of, 0, 0, None), None, {}, [], [], [], [], [], [], False, True), now)
+    assert (dated and now - dated[1] + dated[0].watermark.age_ms / 1000) == pytest.approx(age_s)
