@@ -13,7 +13,7 @@ from kestrel.serving.messages import Update
 from kestrel.serving.render import Watermark
 from tests.simulator.oracle import Broken
 from tests.simulator.run import simulate
-from tests.simulator.serving import Follower
+from tests.simulator.serving import Follower, ServingProcess
 from tests.simulator.test_named_failures import SEED, Scene
 
 REAL = {name: getattr(referrals, name) for name in ("LEAST_BUSY", "MARGIN", "standbys_with_room")}
@@ -36,9 +36,9 @@ def play(script):
             stream.attach(reader)
             await asyncio.sleep(5)
             updates.clear()
-            await script(scene, reader, updates)
+            await asyncio.wait_for(script(scene, reader, updates), 60)
 
-    with patch.object(rounds.Rounds, "_take_update", counted):
+    with patch.object(rounds.Rounds, "_take_update", counted), patch.object(ServingProcess, "kill"):
         simulate(SEED, story, serving=True)
 
 
@@ -46,7 +46,7 @@ async def longest_wait_s(scene, reader, events=20):
     loop, waits = scene.world.loop, []
     for number in range(events):
         await scene.send(f"e{number}")
-        began, position = loop.time(), scene.timeline.position
+        began, position = loop.time(), scene.leader.partitions[scene.number].timeline.position
         while reader.cursors["acme"] < position:
             await asyncio.sleep(0.005)
         waits.append(loop.time() - began)

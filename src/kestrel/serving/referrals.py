@@ -16,7 +16,7 @@ from kestrel.serving.render import Watermark
 if TYPE_CHECKING:
     from kestrel.partition.home import Home
 
-LEAST_SENDERS, LEAST_BUSY = 8, 0.45
+LEAST_SENDERS, LEAST_BUSY = 8, 0.6
 """With fewer processes or a lighter loop, a leader would gain less than streams lose: a standby is a little behind."""
 MARGIN, MOST_LOST = 0.1, 0.3
 """A standby's loop runs or waits for so much less of the time than its leader's, and waits for this much at most."""
