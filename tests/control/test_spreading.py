@@ -100,7 +100,7 @@ class Story:
         self._view = SimpleNamespace(level=level, settings=SimpleNamespace(partitions=2), documents={})
         self._view.layout, self._view.tenure = self._layouts.__getitem__, SimpleNamespace(term=term)
         self._spreader = Spreader(self._view, self.roster, policy)
-        self.slow, self.reliefs, self.refused = set(), 0, {}
+        self.slow, self.full, self.reliefs, self.refused = set(), set(), 0, {}
 
     def finish_upgrade(self):
         self._view.level = levels.NEWEST
@@ -132,7 +132,9 @@ class Story:
         if self.reliefs and 1 in costs:
             self._view.routes[1] = replace(self._view.routes[1], term=self.reliefs, relieved="n9")
         for index, name in enumerate(self.roster.records):
-            report = NodeReport(partitions=tuple(led[index : index + 1]), has_room=index < with_room)
+            report = NodeReport(
+                partitions=tuple(led[index : index + 1]), has_room=index < with_room and name not in self.full
+            )
             report = replace(report, slow="processor" * (name in self.slow), refused_bytes_per_s=self.refused)
             self.roster.hear(CheckIn(name, "run", report), TICK_S, self.now)
 
@@ -224,6 +226,11 @@ def test_a_flood_whose_refusals_fill_every_node_is_spread_if_one_log_has_most_of
     story.run(10, 0.3, other, with_room=0)
     story.refused = {0: 8 * MIB}
     assert story.run(3, 0.6, other, with_room=0) == [logs, 1]
+
+
+def test_a_full_leader_of_most_of_the_load_gets_many_logs_soon_although_its_senders_only_wait(story):
+    story.slow = story.full = {"n0"}
+    assert story.run(1, 0.5, 0.1) == [1, 1] and story.run(2, 0.5, 0.1) == [6, 1]
 
 
 def efforts_after(seconds, loop, step=0.0, led=40 * MIB, followed=0, offered=0, clicks=0.0, messages=0):

@@ -238,6 +238,9 @@ class Follower(Dashboard):
                         self.start_over(self.advertiser)
             await asyncio.sleep(world.random.uniform(0, 1))
 
+    def events_shown(self):
+        return sum(_events_in(each) for window in self._shown.values() for each in window["campaigns"].values())
+
     def request(self):
         query = {"advertiser": self.advertiser, "from": self.first_minute() * 60_000}
         return _request(STREAM, query | {"after": self.cursors[self.advertiser], "delta": str(self.delta).lower()})

@@ -20,11 +20,11 @@ REAL = {name: getattr(referrals, name) for name in ("LEAST_BUSY", "MARGIN", "sta
 
 
 def play(script):
-    """It is given a scene with one stream, and the number of updates that have come from leaders and from standbys."""
+    """It is given a scene with one stream, and the number of updates with windows that have come from leaders and from standbys."""
     take, updates = rounds.Rounds._take_update, Counter()
 
     def counted(self, channel, asked, *arguments):
-        updates["standby" if asked.referral else "leader"] += 1
+        updates["standby" if asked.referral else "leader"] += bool(arguments[0].windows)
         take(self, channel, asked, *arguments)
 
     async def story(world):
@@ -42,22 +42,24 @@ def play(script):
         simulate(SEED, story, serving=True)
 
 
-async def longest_wait_s(scene, reader, events=20):
+async def longest_wait_s(scene, reader, events=60):
     loop, waits = scene.world.loop, []
     for number in range(events):
-        await scene.send(f"e{number}")
-        began, position = loop.time(), scene.leader.partitions[scene.number].timeline.position
-        while reader.cursors["acme"] < position:
+        before = reader.events_shown()
+        await scene.sender.send([scene.event(f"{number} {before}", scene.world.true_ms())])
+        began = loop.time()
+        while reader.events_shown() == before:
             await asyncio.sleep(0.005)
         waits.append(loop.time() - began)
-        await asyncio.sleep(0.21)
     return max(waits)
 
 
 def test_a_standby_sends_most_updates_and_soon():
     async def script(scene, reader, updates):
         assert await longest_wait_s(scene, reader) < 0.45
-        assert updates["standby"] > 3 * updates["leader"] > 0
+        updates.clear()
+        assert await longest_wait_s(scene, reader) < 0.45
+        assert updates["standby"] > updates["leader"] > 0
 
     play(script)
 

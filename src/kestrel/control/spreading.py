@@ -53,10 +53,10 @@ LEAST_FAIR_LOGS, MINOR_FAIR_LOGS = 1.5, 2.1
 is minor and is not spread on a guess: two stripes leave its leader nearly as busy, and add 0.1 s to freshness."""
 LEAST_ROOM = 0.6
 """The share of the nodes that must have room. On six machines near their limit, about half seemed to."""
-CRAMPED = 4
-"""A partition that refuses a third of its events, and whose share of the nodes is this many times its logs, needs no
-room. The other nodes then look full only because they decode those events again and again. A flood also makes any
-leader slow, so it gets half of the `RELIEF_PATIENCE`."""
+CRAMPED, CRAMPED_WEIGHT = 4, 4.0
+"""A partition is cramped if its share of the nodes is this many times its logs. Most nodes then have little to do, so
+too many logs cost little, and too few a second resize. A full leader counts as the second says. One that is full or
+refuses gets half the `RELIEF_PATIENCE`. If it refuses, no room is needed: nodes look full from decoding its resends."""
 FILLING_CORES = 0.55
 """A full node counts only against a log that costs this much."""
 CUT_FROM_BYTES, CUT_CORES = 0.75 * BACKLOGGED_AT * limits.UNARCHIVED_BYTES, AIMED_CORES / 2
@@ -229,25 +229,26 @@ class Spreader:
             self._terms[home] = terms, since if len(before) == len(terms) and changed <= self._reliefs else now
             if 0 < len(before) < len(terms):
                 self._rose_at = now
+        is_cramped = self._fair_logs(home) >= CRAMPED * len(reports)
         if self._above:
             cores = MOST_CORES * sum(report.events_per_s for report in reports) / self._above
         else:
             is_settled = now >= self._terms[home][1] + SETTLING_S
-            needs = [self._need(home, each, refused) if is_settled else need_of(each) for each in reports]
+            needs = [self._need(home, each, refused, is_cramped) if is_settled else need_of(each) for each in reports]
             cores, self._offered[home] = sum(each.cores for each in needs), sum(each.bytes_per_s for each in needs)
             self._refuses[home] = all(each.refuses for each in needs)
         troubled_at = max(self._failed_at, self._rose_at) if self._is_minor(home) else self._failed_at
-        leaders = (self._roster.records[self._view.routes[each.partition].leader] for each in reports)
+        leaders = [self._roster.records[self._view.routes[each.partition].leader] for each in reports]
         is_slowed = now < self._relieved_at + RELIEF_S or any(each.report.slow for each in leaders)
-        is_cramped = self._refuses[home] and self._fair_logs(home) >= CRAMPED * len(reports)
-        for_relief = RELIEF_PATIENCE // (1 + is_cramped) if is_slowed else 1
+        is_flooded = is_cramped and (self._refuses[home] or not any(each.report.has_room for each in leaders))
+        for_relief = RELIEF_PATIENCE // (1 + is_flooded) if is_slowed else 1
         patience = CATCH_UP_PATIENCE if now < troubled_at + CATCH_UP_S else for_relief
         demand.observe(len(reports), cores, now, 1 if self._above else patience)
         return not is_held
 
-    def _need(self, home: int, report: PartitionReport, refused: Counter[int]) -> "Need":
+    def _need(self, home: int, report: PartitionReport, refused: Counter[int], is_cramped: bool) -> "Need":
         leader = self._roster.records[self._view.routes[report.partition].leader]
-        return need_of(report, refused[report.partition], leader.report.has_room or self._is_minor(home))
+        return need_of(report, refused[report.partition], leader.report.has_room or self._is_minor(home), is_cramped)
 
     def _is_minor(self, home: int) -> bool:
         return 2 * self._share_of_load(home) < 1 and self._fair_logs(home) < MINOR_FAIR_LOGS
@@ -266,7 +267,9 @@ class Need(NamedTuple):
     """A third of its events."""
 
 
-def need_of(report: PartitionReport, refused_bytes_per_s: int = 0, leader_has_room: bool = True) -> Need:
+def need_of(
+    report: PartitionReport, refused_bytes_per_s: int = 0, leader_has_room: bool = True, is_cramped: bool = False
+) -> Need:
     """A log that has little to do refuses events, or finds its node full, for other reasons than its own load.
 
     But one whose steps are far behind has had its credit cut, and so has less to do than it can take.
@@ -278,4 +281,6 @@ def need_of(report: PartitionReport, refused_bytes_per_s: int = 0, leader_has_ro
     is_full = not leader_has_room and report.cores >= FILLING_CORES
     refuses = 2 * refused_bytes_per_s > report.bytes_per_s
     weight = REFUSING_WEIGHT if refuses else FULL_WEIGHT if is_full else 1
+    if is_cramped and not leader_has_room:
+        weight = max(weight, CRAMPED_WEIGHT / offered)
     return Need(report.cores * offered * weight, report.bytes_per_s * offered, refuses)

@@ -31,7 +31,7 @@ from kestrel.times import until_tick
 from kestrel.topics import topic
 
 PIECE_ROWS = 2**18
-AT_ONCE, TAILS_AT_ONCE = 32, 8
+AT_ONCE, TAILS_AT_ONCE = 32, 12
 """Pieces that a log asks for. All logs ask in the same order, so few have to be kept."""
 HELPED_ROWS = PIECE_ROWS // 2
 """A smaller archive is left to its holders. Another node would spend longer on asking for its parts."""

@@ -39,8 +39,8 @@ CUT_EVERY_S = 0.1
 """Planned stripes trail the old logs by about this long."""
 PROGRESS = 0.7
 """A planned stripe is still catching up while each load takes less than this share of the last one's time."""
-SHORT_S = 0.15
-"""It has caught up anyway once its next load should take this long. That one will be in the pause."""
+SHORT_S = 0.4
+"""It has caught up anyway once its next load should take this long. The one in the pause is shorter still."""
 HEAD_START_S = 1.0
 NOTED_S = 0.5
 _TIMEOUT_S = 30.0
