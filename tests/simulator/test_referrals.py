@@ -11,6 +11,7 @@ from kestrel.partition.home import Home
 from kestrel.serving import referrals, rounds
 from kestrel.serving.messages import Update
 from kestrel.serving.render import Watermark
+from kestrel.times import TICK_S
 from tests.simulator.oracle import Broken
 from tests.simulator.run import simulate
 from tests.simulator.serving import Follower, ServingProcess
@@ -42,16 +43,19 @@ def play(script):
         simulate(SEED, story, serving=True)
 
 
-async def longest_wait_s(scene, reader, events=60):
-    loop, waits = scene.world.loop, []
-    for number in range(events):
-        before = reader.events_shown()
-        await scene.sender.send([scene.event(f"{number} {before}", scene.world.true_ms())])
-        began = loop.time()
-        while reader.events_shown() == before:
+async def longest_wait_s(scene, reader):
+    """From an event's saving until the stream shows it, while one is sent in each tick."""
+    world = scene.world
+
+    async def wait_s(number):
+        await asyncio.sleep(number * TICK_S)
+        await scene.sender.send([scene.event(f"{number} {world.true_ms()}", world.true_ms())])
+        saved, began = len(world.oracle.saved[scene.number]), world.loop.time()
+        while reader.events_shown() < saved:
             await asyncio.sleep(0.005)
-        waits.append(loop.time() - began)
-    return max(waits)
+        return world.loop.time() - began
+
+    return max(await asyncio.gather(*map(wait_s, range(120))))
 
 
 def test_a_standby_sends_most_updates_and_soon():
