@@ -18,7 +18,7 @@ import psutil
 
 FLAGS = "--json --partitions 6 --start-at now"
 SHOWN = "ok", "saved_per_s", "refused_percent", "freshness_ms", "worst_10s_largest", "worst_10s_others", "step"
-DECISIONS = "needs .* cores|resized to|for slow"
+DECISIONS = "needs .* cores|planning a resize|ids after a load|resized to|for slow"
 LOOK_EVERY_S = 5
 
 

@@ -25,7 +25,7 @@ from kestrel.timeline.files import FileRef
 from kestrel.times import TICK_S
 from kestrel.workers import pool as workers
 from kestrel.workers import priority
-from kestrel.workers.liveness import signs_of_life
+from kestrel.workers.liveness import is_stopped, signs_of_life
 from kestrel.workers.pacer import Pacer
 from kestrel.workers.pool import HUNG_S
 from tests.storage.waiting import until
@@ -86,6 +86,31 @@ async def test_an_idle_process_that_hangs_beside_a_busy_one_is_replaced_too_and_
         await pool.run("step", hang)
     await until(lambda: not pool._lanes["log"].running)
     assert await pool.run("log", compute, 0) != frozen and await pool.run("books", compute, 0) == sound
+
+
+async def test_processes_that_hang_together_are_replaced_in_one_review(pool, monkeypatch):
+    def review(at):
+        monkeypatch.setattr(workers, "time", SimpleNamespace(monotonic=lambda: began + at))
+        pool._review()
+
+    monkeypatch.setattr(workers, "HUNG_S", HUNG_S)
+    monkeypatch.setattr(workers, "REVIEW_S", 3600)
+    lanes = "step", "log"
+    pids = [await pool.run(lane, compute, 0) for lane in lanes]
+    await asyncio.sleep(0.2)
+    (step, log), began = (pool._lanes[lane].running for lane in lanes), time.monotonic()
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    job = asyncio.create_task(pool.run("step", echo, 1))
+    await until(lambda: step.busy and all(map(is_stopped, pids)))
+    review(0), review(5)
+    await until(lambda: log.busy)
+    review(10), review(HUNG_S)
+    assert not (step.ended or log.ended)
+    review(HUNG_S + 5)
+    assert step.ended and log.ended
+    with pytest.raises(Unavailable):
+        await job
 
 
 async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(pool):

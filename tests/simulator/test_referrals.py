@@ -21,7 +21,7 @@ REAL = {name: getattr(referrals, name) for name in ("LEAST_BUSY", "MARGIN", "sta
 
 
 def play(script):
-    """It is given a scene with one stream, and the number of updates with windows that have come from leaders and from standbys."""
+    """It is given a scene, one stream, and how many updates with windows have come from leaders and from standbys."""
     take, updates = rounds.Rounds._take_update, Counter()
 
     def counted(self, channel, asked, *arguments):

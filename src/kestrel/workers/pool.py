@@ -208,10 +208,10 @@ class _Worker:
                 process.child.signal(STOP_SIGNAL)
             await asyncio.wait([exchange], timeout=STOP_EVERY_S)
 
-    def review(self, now: float) -> None:
+    def review(self, now: float, hung_s: float) -> None:
         idle_s = BRIEF_IDLE_EXIT_S if self.lane in BRIEF_LANES else IDLE_EXIT_S
         if (process := self.running) and (
-            self.silent_s(now) > HUNG_S or (not process.busy and now - process.used > idle_s)
+            self.silent_s(now) > hung_s or (not process.busy and now - process.used > idle_s)
         ):
             process.kill()
 
@@ -358,10 +358,16 @@ class Workers:
             worker.prepared = now
             self.node.spawn(self._wake(worker))
 
-    def _probe_if_one_is_silent(self) -> None:
-        """One cause often hangs them all. Work that needs several lanes would otherwise wait for each in turn."""
+    def _review(self) -> None:
+        """One cause often hangs them all, and work that needs several lanes would wait for each in turn.
+
+        So once one is silent, the idle ones get a job. Those that then stay silent too are replaced with the first.
+        """
         now = time.monotonic()
-        if any([worker.silent_s(now) > HUNG_S / 20 for worker in self._lanes.values()]):  # noqa: C419
+        longest_s = max(worker.silent_s(now) for worker in self._lanes.values())
+        for worker in self._lanes.values():
+            worker.review(now, HUNG_S / 2 if longest_s > HUNG_S else HUNG_S)
+        if longest_s > HUNG_S / 20:
             for worker in self._lanes.values():
                 if (process := worker.running) and not process.busy:
                     self.node.spawn(self._wake(worker))
@@ -403,7 +409,5 @@ class Workers:
                     self.prepare("read")
                 if any(partition.fold and may_screen(partition.timeline) for partition in partitions):
                     self.prepare("rules")
-                for worker in self._lanes.values():
-                    worker.review(time.monotonic())
-                self._probe_if_one_is_silent()
+                self._review()
                 await asyncio.sleep(REVIEW_S)
