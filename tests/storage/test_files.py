@@ -696,6 +696,21 @@ async def test_a_large_steps_block_is_not_missing_on_its_way_from_a_stripe_to_th
     await until(lambda: rig.holders(ref) == "abc")
 
 
+async def test_a_homes_replicas_stay_healthy_while_a_stripes_whole_block_moves_to_them(rig, monkeypatch):
+    """Bug 1660."""
+    monkeypatch.setattr(replicator, "COMING_HOME_S", 3600)
+    await until(lambda: (each := rig.nodes["a"].files.replicators.get(0)) and each.loaded)
+    released = hold_downloads(rig, "c", monkeypatch)
+    ref = await rig.publish(rig.write(), nodes="abd")
+    await told(rig, "abd", ref)
+    await (replicating := rig.nodes["a"].files.replicators[0]).census()
+    assert replicating._owed == {ref.name: ("c",)} and not rig.nodes["c"].files.holdings.missing
+    monkeypatch.setattr(replicator, "COMING_HOME_S", 0)
+    await until(lambda: rig.nodes["c"].files.holdings.missing == 1)
+    released.set()
+    await until(lambda: rig.holders(ref) == "abc")
+
+
 async def test_a_slow_third_node_is_not_waited_for_again_and_stays_healthy(rig, monkeypatch):
     monkeypatch.setattr(files, "GRACE_S", 0)
     monkeypatch.setattr(files, "STALLED_S", 3600)

@@ -57,6 +57,7 @@ CALL_HOLDER_S = 20.0
 RETRY_S = 3.0
 ARRIVING_S = 10.0
 """A large file may be published before its third copy has arrived. For so long, that is not reported as missing."""
+COMING_HOME_S = 60.0
 _FILES_BETWEEN_PAUSES = 256
 _EXAMINED_BETWEEN_PAUSES = 32
 _CALL_S = 5.0
@@ -344,9 +345,17 @@ class FileReplicator:
             if want.copies == 1 and want.takers and unsound.isdisjoint((*want.takers, *ref.holders))
         }
 
+    def _is_coming_home(self, name: str) -> bool:
+        """A stripe's new block has all its copies there. Its home's replicas are not unhealthy while it moves."""
+        catalog, since = self._catalog, time.monotonic() - COMING_HOME_S
+        if name in self._wanted or catalog.published.get(name, since) <= since or not (ref := catalog.files.get(name)):
+            return False
+        return ref.kind == "block" and self._targets.down.isdisjoint(ref.holders)
+
     def _count_owed(self) -> None:
         arriving = self._arriving()
-        owed = Counter(node for name, nodes in self._owed.items() if name not in arriving for node in nodes)
+        due = (nodes for name, nodes in self._owed.items() if name not in arriving and not self._is_coming_home(name))
+        owed = Counter(node for nodes in due for node in nodes)
         for name in owed.keys() | self._catalog.holders.keys():
             if (holder := self._catalog.holder(name)).owed != owed[name]:
                 holder.owed, holder.due = owed[name], 0.0
