@@ -3,13 +3,12 @@
 Arrow's own reader reads the files, so a fault in Kestrel's page reader, id table, matchers or tallies can't reach it.
 """
 
-import ipaddress
-import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial, reduce
 from itertools import filterfalse
+from socket import inet_ntoa
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -223,9 +222,13 @@ def _may_hold(file: "pq.ParquetFile", number: int, sample: Sample) -> bool:
 
 
 def _event(record: dict[str, Any]) -> Event:
-    record["id"] = record["id_text"] or str(uuid.UUID(bytes=record["id_uuid"]))
-    record["ip"] = record["ip_text"] if record["ip_v4"] is None else str(ipaddress.IPv4Address(record["ip_v4"]))
+    record["id"] = record["id_text"] or _as_uuid(record["id_uuid"].hex())
+    record["ip"] = record["ip_text"] if record["ip_v4"] is None else inet_ntoa(record["ip_v4"].to_bytes(4))
     return record
+
+
+def _as_uuid(digits: str) -> str:
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
 
 
 class _Judge:
