@@ -10,7 +10,7 @@ A stripe publishes its blocks with copies on its own three replicas, and they th
 
 ## Fix
 
-A block that has all its copies on running nodes is not owed in its first minute.
+A block that has all its copies on running nodes is not owed in its first minute, unless a replica has joined since it was published. The first fix lacked that exception, and failed a test of new replicas.
 
 ## Tests
 

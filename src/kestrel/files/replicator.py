@@ -100,7 +100,7 @@ class FileReplicator:
         self._copier = Copier(self._catalog, self._targets, node.files.transfers, partition.propose)
         self._mover = Mover(node, partition, self._catalog, self._targets)
         self._voters: set[Voter] = set()
-        self._review_at = self._health_at = self._assess_at = 0.0
+        self._review_at = self._health_at = self._assess_at = self._joined_at = 0.0
         self._unexamined: list[Day] = []
         """All their files count as changed."""
         self._rota: list[Day] = []
@@ -309,6 +309,8 @@ class FileReplicator:
         for voter in self._voters ^ voters:
             if holder := self._catalog.holders.get(voter.node):
                 holder.doubted, holder.due = True, 0.0
+        if self._voters and not set(route.nodes) <= set(self._targets.replicas):
+            self._joined_at = time.monotonic()
         if self._targets.follow(route, of_stripes):
             self._health_at = 0.0
             if self._voters:  # At first, all files are waiting to be looked at anyway.
@@ -346,8 +348,11 @@ class FileReplicator:
         }
 
     def _is_coming_home(self, name: str) -> bool:
-        """A stripe's new block has all its copies there. Its home's replicas are not unhealthy while it moves."""
-        catalog, since = self._catalog, time.monotonic() - COMING_HOME_S
+        """A stripe's new block has all its copies there. Its home's replicas are not unhealthy while it moves.
+
+        A replica that has joined since it was published is still to be given it, like any other file.
+        """
+        catalog, since = self._catalog, max(time.monotonic() - COMING_HOME_S, self._joined_at)
         if name in self._wanted or catalog.published.get(name, since) <= since or not (ref := catalog.files.get(name)):
             return False
         return ref.kind == "block" and self._targets.down.isdisjoint(ref.holders)
