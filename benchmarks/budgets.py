@@ -1,8 +1,9 @@
 """What budgets cost: `python -m benchmarks.budgets [--without] [--invoices] [FLAGS OF kestrel bench]`.
 
-Every advertiser has rates. Unless `--without` is given, it and each of its campaigns have budgets, and ad servers
-follow the stream. A *probe* is one click that spends a campaign's budget, timed until each tenth ad server hears of
-it. With `--invoices`, everyone is then billed for thirty days.
+It is the standard load, under TLS. Every advertiser has rates. Unless `--without` is given, it and each of its
+campaigns have budgets, and ad servers follow the stream. In the first minute, a *probe* is one click that spends a
+campaign's budget, timed until each tenth ad server hears of it. With `--invoices`, everyone is then billed for
+thirty days.
 """
 
 import argparse

@@ -51,18 +51,18 @@ What was built is part of the spend sheet, which already has the last days' coun
 shows in its block's marks, and has them read again. At each look, floats add up the most that the new events can have cost, at the advertiser's highest prices. Only an advertiser for which that
 reaches what was left goes through the exact rule. One that prices sums has no such bound, and goes through it at every change. The sheet's totals are now added up only when `/v1/spend` asks.
 
-Leaders look on a common tick of 0.4 s, and all gateways share each look. A gateway follows each partition once, and writes one message to all its readers.
+Leaders look on a common tick of 0.5 s, and all gateways share each look. A gateway follows each partition once, and writes one message to all its readers.
 
 ## Credits
 
 A credit is an entry of the books under its id, and an invoice lists the ones it took. So "once" needs no state beyond the invoices, whose compare-and-swap orders them. A bucket's journal has budgets
 and credits, and an invoice's id digests its overdelivery and the ids of its credits.
 
-## What it costs
+## What the first version cost
 
 `python -m benchmarks.budgets --nodes 3 --seconds 30 --scale 0.1 --history 3e6 --no-replay --invoices`, and the same with `--without`. That is 40,000 events a second, a tenth of the
 standard load, but with all 12,000 advertisers, budgets on all 120,000 campaigns, and 3,000 ad servers on the stream. Each was run once, on a machine with a load average of about 90 on 32 cores.
-So the figures are rough, and the standard load itself has not been measured.
+So the figures are rough. The standard load is [below](#at-the-standard-load).
 
 | | Without | With budgets |
 |---|---|---|
@@ -78,3 +78,65 @@ and heartbeats besides. Next to try: write the streams from the serving processe
 
 The invoices are the first, so only those with budgets read the sixty days before. The history was sparse. One advertiser with ten campaigns and traffic on all 90 days took 5.7 ms to draft, against
 0.8 ms. Billing a stretch in one pass had brought that down from 7.2 ms. A request costs about 9 ms besides.
+
+## At the standard load
+
+`python -m benchmarks.budgets`: 400,000 events a second under TLS on six nodes, budgets on all 120,000 campaigns, and 3,000 ad servers. It ran on 16 virtual cores of a Xeon whose other cores were busy.
+The 78% above came from a tenth of the load. At the full load the same design cost about a fifth more CPU.
+
+**Runs in turn can't show a tenth.** The `step` and `serving` processes, which budgets don't touch, took 0.96, 1.05 and 1.07 cores in three runs of the same load. One of those runs made a real gain look like a loss.
+So [a patch](../experiments/budgets_on_and_off.patch) switches the stream on and off every four seconds within one run. The four seconds with it also evaluate the events of the four without, so that errs on the high side.
+
+### Where the CPU went
+
+In cores. The second and third row are from sampling two nodes, for "Now" after the first change below. The fourth is what remains, and the floors are estimates. The last row is the whole cluster's: before, from runs in turn, scaled by those two kinds of process; now, from 14 pairs of four seconds.
+
+| | Before | Now | Floor |
+|---|---|---|---|
+| The worker takes in counts and evaluates | 0.39 | 0.12 | 0.01: about 70 budgets run out a second, at 0.15 ms each |
+| Leaders find and copy counts | 0.11 | 0.06 | 0.01: reading the changed advertisers' cells in C |
+| Gateways write to ad servers | 0.13 | 0.12 | 0.05: one write a second for each, at 17 µs |
+| Calls, and the rest | 0.2 | 0.03 | |
+| In all | 0.8 of 4.2 | 0.33 of 3.79, or 8.8% | 0.07 |
+
+The 0.33 has a standard error of 0.1. The nodes and the worker alone, which vary less, grew by 0.34 with one of 0.04. So it is under a tenth, but not by much.
+Two thirds of the worker's time had gone into taking in the counts by name, and a twentieth into the rule.
+Nearly every advertiser has an event in each look, so "only what has changed" was nearly everything.
+
+### What was changed
+
+| Change | Its own gain |
+|---|---|
+| **Allowances.** After each update the sheet tells the leader each advertiser's highest prices, and the least that any of its budgets has left. The leader adds up each advertiser's events in C, and copies its campaigns only when they can have cost that much. `/v1/spend` gets all the rest when it asks. Gateways share one job, and a look without news needs none. With a tick of 0.5 s in place of 0.4. | Worker 0.39 to 0.12 cores; leaders 0.11 to 0.06 |
+| **A second round in place of a whole copy.** At first any new minute, block or edit had everything copied, since it can lower an allowance. Now the leader compares the unsent counts with the new allowances, and sends again before it answers. | `spent` p99 had been 956 ms, and the longest 1,231. Then 790 and 869, but at a quarter of the load. |
+| **Gateways wait for the tick themselves.** They had asked at once, and the leader waited. A call that takes 0.25 s has its leader checked, so each look cost a second call and a round of heartbeats. No profile by function showed it. A histogram of samples by their time since the tick had a peak at 0.25 s. | Nodes 0.31 to 0.22 cores; the first at 0.4 of the load |
+| **Earlier days are read again between looks.** A replay's switch outdates every opening balance, and reading them all stopped the stream for 7 s. Now an update spends 50 ms on them, first on those whose new events seem to have spent a budget, and the leader goes on until the next tick. No outdated balance is evaluated, and `as_of` stands still until all are done. | With a replay that switches: `spent` p99 6,633 to 799 ms |
+
+Not built: exporting a minute's cells in their stored order, and comparing arrays. It needs no allowances, but by estimate costs 0.12 cores, and follows all campaigns.
+A tick of 0.6 s would save a sixth of the writes, and leave only 100 ms of slack.
+
+### The result
+
+| One run each | Without the stream | With it | With it, and a replay that switches |
+|---|---|---|---|
+| From a click until `spent`, p50 / p99 / longest of 180,000 | | | 454 / 799 / 844 ms |
+| Freshness p99: the median second, and the worst | 204 and 247 ms | 202 and 239 ms | 239 ms over the whole run |
+| Cores | 3.79 | 4.13 | 7.28, of which the replay has 2.16 and `spend` 0.54 |
+
+Of the typical 454 ms, 250 are waiting for the tick, and 80 for the other leaders' answers. The rest is saving the click, the look, and 500 writes on each node. The last ones just missed a tick.
+An earlier run with the patch, before the last two changes, showed 11.5% more CPU. Without budgets none of this code runs, unless someone opens the stream.
+
+### What stands in the way
+
+- **A switch costs about 39 s of CPU,** or 3 ms for each advertiser, nearly all of it in pricing and billing 90 days. In a run of 90 s with one switch, budgets therefore cost 12% in all, or 17% of all but the replay.
+  A new leader pays its share of that too, before its first answer. An upper bound from one bucket of the whole history would spare the advertisers that are far from every total. But `/v1/spend` needs the exact figure,
+  and many real totals are spent, so it would help this benchmark more than a user.
+- A read of `/v1/spend` after a switch does all the rest at once, in the stream's worker.
+- An advertiser that prices types has no allowance, and is copied at every change. So, in effect, is a very large one, since any one of its campaigns' budgets sets the allowance.
+- The worker's updates still pass over arrays of all campaigns, and each edit of rates builds a partition's price lists again. Neither midnight nor a stream of edits was timed.
+- A write to an ad server costs 17 µs, and at this load every look has news for all of them.
+
+## Amounts on the page
+
+The invoice page multiplied each type's count and sum by its prices, in a second copy of `Price.cost`. The cluster now gives those amounts. They come only with `type_amounts=true`, because
+an invoice must read the same before and after an upgrade. The page's live estimates still price counts themselves, in floats: no endpoint prices a window of counts.
