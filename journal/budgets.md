@@ -126,6 +126,9 @@ A tick of 0.6 s would save a sixth of the writes, and leave only 100 ms of slack
 Of the typical 454 ms, 250 are waiting for the tick, and 80 for the other leaders' answers. The rest is saving the click, the look, and 500 writes on each node. The last ones just missed a tick.
 An earlier run with the patch, before the last two changes, showed 11.5% more CPU. Without budgets none of this code runs, unless someone opens the stream.
 
+Thirty days' invoices for 12,000 advertisers took 33.9 s with budgets and 18.1 s without, or 174 and 88 s of CPU. That is one run each, on three nodes and eight cores, with 10 million events in 90 days.
+It is just within twice. These are first invoices, so those with budgets also bill the sixty days before.
+
 ### What stands in the way
 
 - **A switch costs about 39 s of CPU,** or 3 ms for each advertiser, nearly all of it in pricing and billing 90 days. In a run of 90 s with one switch, budgets therefore cost 12% in all, or 17% of all but the replay.
