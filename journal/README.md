@@ -120,6 +120,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Named sources](named-sources.md)
 - [An import reports its duplicates, and its sources outlive partition 0](an-imports-duplicates.md)
 - [Auditing imported history](auditing-imports.md)
+- [Auditing large windows](auditing-large-windows.md)
 
 ## Reads and pages
 
@@ -133,6 +134,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Breakdowns by any field, over time, and with users](breakdowns-by-any-field.md)
 - [The whole network's counts](the-whole-networks-counts.md)
 - [The feed of changes](feed-of-changes.md)
+- [The feed of changes, by column](the-feed-by-column.md)
 - [Exporting few rows of many advertisers](exporting-few-rows.md)
 - [Dashboard](dashboard.md)
 - [The advertisers' page: dates, paper and phones](advertisers-page.md)

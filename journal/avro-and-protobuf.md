@@ -42,6 +42,22 @@ A second look, at a load near 100, took the best of twelve turns over 5,000 mess
 
 So the aim stays missed. These bytes become invoices, and 82,000 events/s for each core can be multiplied by more consumers.
 
+### Many messages in one call
+
+An array of messages was refused above, since a damaged one could shift its neighbours. A *map* can't hide that: each message follows a secret key, so if all keys come back, each has ended
+where the next begins. If not, those 200 are read one by one. It took a message from 6.7 µs to about 5 by itself, and I expected that to reach half. The whole command gained only 4%.
+The three formats and the earlier Avro ran side by side on eight cores of a Xeon, in events per CPU-second:
+
+| Run | JSON | Protobuf | Avro | Avro, one at a time |
+|---|---|---|---|---|
+| 1 | 150,000 | 87,700 (0.58) | 66,400 (0.44) | 63,200 |
+| 2 | 157,900 | 96,800 (0.61) | 71,900 (0.46) | 69,000 |
+| 3 | 189,900 | 90,600 (0.48) | 70,600 (0.37) | 67,900 |
+
+**What stands in the way is fastavro itself.** Its one call is 55% of the command's time in a profile, so the command would stay under half of JSON's speed even if all else around that call were free.
+It calls a Python method for each byte of a number, and for each text. These gained nothing there, at 4.4 to 5.1 µs against 4.4: a stream whose `read` is already bound, a buffered stream,
+interned names in the schema, and types spelled as objects. Only another decoder would meet the aim.
+
 ## What would have changed a sum
 
 - **A `float` of 0.1 is 0.100000001 at nine places.** Both readers give the shortest decimal with the same 32 bits.

@@ -51,4 +51,24 @@ their way to the gateway's worker.
 The same command later had eight cores to itself, on a host whose other cores were full. With nothing subtracted, the cluster took 1.8 to 2.2 CPU-s by country, 3.6 to 4.0 by publisher
 with users, and 5.9 to 6.7 by country with users. DuckDB took 2.1 to 3.1, 4.7 to 6.6 and 7.2 to 8.4. That is 1.1 to 1.7 times its speed, so the aim of twice is missed.
 
+### Where the rest goes
+
+| By country | Share of the workers' time | By publisher, with users | Share |
+|---|---|---|---|
+| Parsing `extra` | 36% | Adding up users by cell | 24% |
+| Decompressing it | 33% | Hashing users, and finding different pairs | 20% |
+| Keys and counts | 15% | Reading the archive twice | 20% |
+
+The 24% were a trap in NumPy. An array that has been unpickled has its own copy of its dtype, `zeros_like` keeps that, and `np.add.at` then takes 52 ns for a value in place of 1.6.
+Without it, on eight cores of a Xeon, in CPU-seconds of the whole cluster:
+
+| | Kestrel | DuckDB | Times as fast |
+|---|---|---|---|
+| By country | 1.84, 1.86, 1.89 | 2.11, 2.15, 2.17 | 1.1 to 1.2 |
+| By publisher, with users | 2.38, 2.54, 2.65, from about 3.5 | 4.19, 3.87, 3.90 | 1.5 to 1.8 |
+| By country, with users | 5.97, 5.99, 6.09 | 8.37, 7.72, 7.69 | 1.3 to 1.4 |
+
+So it is never slower, and twice stays missed. **Decompressing and parsing `extra` alone take more than half of DuckDB's time,** so only a column for each field could reach twice. With users both are done
+a second time, since a pair's cell is known only once the top is.
+
 100 million users were not tried: tests reach the same paths with smaller limits.

@@ -80,6 +80,38 @@ A later run had 16 cores to itself, for five nodes and the generator, at a load 
 So the stream met its aim, and a day by minute met it only at the median. The run without readers was cut off by its time limit, so their cost to others was not measured.
 On shared cores at a load of 71, a quarter of that load gave a p99 of 0.98 s, and 0.66 s for a day at the median.
 
+### Joining by column, and the readers' cost
+
+A day by minute on an idle cluster of six partitions, in ms of CPU time for each answer. Each stage made objects and calls for each of 1,440 windows:
+
+| | Before | After | What changed |
+|---|---|---|---|
+| All workers | 39 | 20 | Alike windows share one label, and shares are made by column. |
+| All nodes' loops, with their idle work | 21 | 12 | A worker's result passes through undecoded. |
+| The serving process | 25 | 18 | It joins many windows in a call. |
+| The answer's median time | 49 | 30 | |
+
+The floor is about 3 ms, for 334 kB of JSON. What is left is two objects for each window and partition.
+
+The readers now come and go every 20 s within one run, so both sides meet the same machine. That run had TLS, six nodes and 16 cores of a Xeon, at a load average of up to 58.
+It saved 399,800 events/s for 120 s beside a replay, and every count was right.
+
+| In s | p50 | p99 | Worst |
+|---|---|---|---|
+| The network's stream, ten readers | 0.13 | 0.23 | 0.25 |
+| A day by minute | 0.07 | | 0.46 for the first, and about 0.13 after it |
+| 90 days by day | 0.04 | | 0.11 |
+| The same, with the top 100 | 0.23 | | 0.42 |
+
+| The other streams' p99 in each 10 s, in ms | | Mean |
+|---|---|---|
+| With the readers | 237, 244, 210, 237, 210, 206 | 224 |
+| Without | 225, 212, 206, 237, 212, 242 | 222 |
+
+So the readers have no cost that shows. The second worst day is worked out from the printed percentiles. The first was also the measuring process's first request, which imports aiohttp and
+opened eleven TLS connections. After three restarts of an idle cluster, that import and one connection took 0.14 s, and the first day itself 0.06 to 0.09 s. The benchmark now connects beforehand,
+but was not run again at this load.
+
 ## Under faults
 
 The history check passed with seed 63: 150 s, nine faults, 563 reads and 4,403 messages of the network, 35 of them stale. Seed 64, with `--spread`, found

@@ -33,7 +33,7 @@ def reader(schema: Schema) -> Callable[[Sequence[bytes]], Sequence[object]]:
     read_one, read_map = _reader(parsed, named), _reader({"type": "map", "values": parsed}, named)
 
     def read(messages: Sequence[bytes]) -> Sequence[object]:
-        """One call reads them as the values of a map, which saves a third of the time.
+        """One call reads them as the values of a map, which saves a quarter of the decoding.
 
         No message can hold a secret key. So if all keys come back, each message has ended exactly at the next one.
         """
