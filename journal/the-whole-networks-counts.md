@@ -145,6 +145,8 @@ That model also tried these on real nodes. None gave a wrong answer:
 One fault came from reading. A stream rests for 30 times as long as an update took, and that was measured by the wall clock. So a leader that lost its core for 50 ms
 held the stream back for 1.5 s. It is now CPU time. That gain was not measured by itself.
 
+After the joining by column, seed 1690 passed: 120 s and eight faults, among them a power cut and a rolling restart.
+
 The block's new entry needs no format number. Release 0.6.0 looks up totals only under the two steps that it knows, so it reads such a block rightly. A block that it merges lacks the entry, and is added up when it is read.
 
 ## Grafana
