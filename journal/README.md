@@ -181,6 +181,8 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Spreading by default](spreading-by-default.md)
 - [Growing with no operator](growing-with-no-operator.md)
 - [Rounds that don't wait for the slowest stripe](rounds-without-the-slowest.md)
+- [Thin homes](thin-homes.md)
+- [Spreading a flood sooner](opening-stripes-sooner.md)
 - [Where the time goes, at full size](where-the-time-goes.md)
 - [A spread cluster on many machines](growth-on-many-machines.md)
 

@@ -318,7 +318,7 @@ def test_a_few_streams_hardly_slow_on_a_busy_machine(
 
 @pytest.mark.parametrize(
     ("streams", "strain", "in_6_s"),
-    [(12, 0.0, 40), (12, 1 / 3, 20), (12, 1.0, 10), (6, 1.0, 20), (3, 1.0, 40), (2, 1.0, 60)],
+    [(12, 0.0, 40), (12, 0.36, 20), (12, 1.0, 15), (6, 1.0, 20), (3, 1.0, 40), (2, 1.0, 60)],
 )
 def test_a_strained_node_slows_its_streams_only_if_they_are_many(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, streams: int, strain: float, in_6_s: int

@@ -29,7 +29,9 @@ POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
 RECEIPTS = b"GET /v1/receipts/"
 """Such a request is answered wherever its connection is, since a move costs more than the answer."""
 _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
-_split_at_range = re.compile(rb"(?:(?<=&)|(?<=^GET /v1/counts\?))from=([\w:%-]+)&to=([\w:%-]+)(?=[& ]|\Z)").split
+_split_at_range = re.compile(
+    rb"from=(?:(?<=&from=)|(?<=^GET /v1/counts\?from=))([\w:%-]+)&to=([\w:%-]+)(?=[& ]|\Z)"
+).split
 _find_advertiser = re.compile(rb"[?&]advertiser=([^& ]*)").search
 _KNOWN_BYTES = 32 * limits.MIB
 _ENTRY_BYTES = 1500

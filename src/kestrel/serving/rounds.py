@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -32,6 +33,8 @@ CROWD = 8
 fetches reach a leader together, and share one check. `journal/cost-of-readers.md` has what shorter rounds cost."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
 """The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
+STRAINED_UPDATE_S = 0.4
+"""The most while a node keeps up. Its acknowledgements then take up to half a second, and freshness is the sum."""
 FASTEST_UPDATE_S = 0.1
 """For streams that are few enough to be cheap. It is also the time between a spread partition's rounds."""
 _UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Level.EVENTS: 0.15}
@@ -133,7 +136,7 @@ class Rounds:
         cheap_s = sum(channel.streams for channel in self.channels) / CHEAP_MESSAGES_PER_S
         if cheap_s <= FASTEST_UPDATE_S and self.overload.level < Level.READS:
             return FASTEST_UPDATE_S if self.machine < Level.EVENTS else UPDATE_S
-        wanted_s = max(self._update_s, UPDATE_S + self.strain * (SLOWEST_UPDATE_S - UPDATE_S))
+        wanted_s = max(self._update_s, UPDATE_S + math.sqrt(self.strain) * (STRAINED_UPDATE_S - UPDATE_S))
         least_s = self._update_s if self.overload.level >= Level.READS else UPDATE_S
         return max(least_s, min(cheap_s, wanted_s))
 
