@@ -596,6 +596,14 @@ async def test_a_stripes_run_of_ids_is_kept_until_the_timeline_drops_it(rig):
     assert rig.copies(ref) == ""
 
 
+@pytest.mark.parametrize(("kind", "age_s", "blamed"), [("run", 3600, 0), ("run", -1, 1), ("archive", 3600, 1)])
+async def test_a_run_from_before_the_start_may_be_unfinished_without_blame_for_the_disk(rig, kind, age_s, blamed):
+    ref, holdings = rig.write(kind), rig.nodes["a"].files.holdings
+    flip(path := rig.path("a", ref), 10)
+    os.utime(path, (path.stat().st_mtime - age_s,) * 2)
+    assert not await holdings.check(ref) and holdings.damaged == blamed and not path.exists()
+
+
 async def test_a_spread_partitions_hours_move_to_different_nodes_at_once(rig, monkeypatch):
     async def homes(partition, periods):
         return {period: tuple("def" if period % 2 else "bcg") for period in periods}

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import time
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -23,7 +24,7 @@ from kestrel.files.transfer import Suspect, Transfers, Urgency
 from kestrel.limits import MIB
 from kestrel.storage.copies import CHECKED_BYTES, CHUNK_BYTES, Copies
 from kestrel.storage.store import UnreadableFile, partition_of_file
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import RUN_SUFFIX, FileRef
 from kestrel.topics import topic
 
 log = logging.getLogger(__name__)
@@ -92,7 +93,7 @@ class Holdings:
         self.repaired = 0
         self.scrubbed_bytes = 0
         self.enrolment = Enrolment(node.name, node.network, lambda: node.view.home_routes())
-        self._node = node
+        self._node, self._started_ns = node, time.time_ns()
         self._copies = copies
         self._transfers = transfers
         self._suspects: dict[str, FileRef] = {}
@@ -161,7 +162,9 @@ class Holdings:
         versions = {(name, stamp) for stamp in stamps}
         is_new = versions.isdisjoint(self._reported)
         self._reported.extend(versions.difference(self._reported))
-        if is_new:
+        if is_new and name.endswith(RUN_SUFFIX) and min(stamps) < self._started_ns:
+            log.warning("%s is not whole, and may have been cut short by a power cut; its ids are in the archive", name)
+        elif is_new:
             log.error("the copy of %s is damaged, and will be replaced from another node", name)
             self.damaged += 1
             self._alarm.set()
