@@ -71,15 +71,21 @@ Three nodes at 220,000 events/s, before any change. Seconds are counted from the
 | | 1 to 6 | 330 | 691; 270 | 156 | 1.0; 2.0 | 10.7 | |
 | 300,000 | None | 835 | 923; 1,284 | 472 | 3.3; 4.9 | 8.9 | 4,303 |
 | | 1 to 6 | 554 | 811; 690 | 223 | 1.8; 2.4 | 8.8 | 4,153 |
+| | All ten, and others' changes | 533 | 543; 726 | 208 | 1.7; 2.4 | 8.9 | 4,076 |
+| | Those, and audits on spare cores | 896 | 980; 1,507 | 468 | 3.5; 4.6 | 8.9 | 4,285 |
 | 450,000 | 1 to 6 | 803 | 1,209 in all | 533 | 3.0; 4.3 | 6.3 | 5,254 |
 
 - Changes 1 to 5 were not timed apart in a cluster. The host was faster during the closing with 270 ms, and in the last row, which has no control.
+- **The 726 ms came 6 s after the closing,** when spot checks seem to have taken a core. `experiments/audits_on_spare_cores.patch` runs audits and merges at idle priority. Its one run was worse in nearly every second, also without any audit, while other work wrote 200 MB/s to the disk.
+  So it showed no gain, and does not ship. That run is also **no better than the one without any change.**
+- Nothing was run far past capacity, and the standard load was not run.
 - One more run of 1 to 5 had a thread in each node that sampled stacks. It fell up to 3.7 s behind for some seconds, 22 s after a closing, and had a p99 of 2.2 s. I did not find why.
 
 ### Twelve nodes on one disk
 
 With changes 1 to 5, the noisy load still went from 1.2 to 6 s at a closing, and stayed at 0.6 s in memory. From 5 to 12 s after it, the disk took 600 to 750 MB/s in place of 400, and the median node's longest commit was 160 to 390 ms.
-So that disk was simply full, and slices can't help with that. Change 7 adds about 130 MB/s for half a minute instead. It has two prices:
+The stall began only after about 3 GB, and the disk then gave 500 to 580 MB/s, as if it had a quota. Slices can't help with that.
+Change 7 should add about 130 MB/s for half a minute instead. [Lost time](lost-time.md) has the runs of that load. It has two prices:
 
 - **Memory.** A follower keeps the last minute's table until it has the run: up to 47 bytes for each id of a minute, in place of 30. So it slows down only while syncs are slow.
 - **A leader that dies within those seconds takes the run with it.** Its heir then reads one more minute of ids from the archive. An heir that takes over from a living leader fetches the rest at once.
@@ -96,6 +102,8 @@ On 24 machines, one run's windows took 39 s to become exact. One partition's hom
 That is an inference from the logs. A leader that returns now reads only the ids that it has missed.
 
 At 67,000 events/s, its first step took 0.57 CPU-seconds in place of 1.08. A home then counts that minute from the archive, which made its closing 0.67 in place of 0.43. A stripe has no such cost. **A stand-in still builds a whole fold,** at about 0.2 µs for each event since the last run.
+
+With it, over 225 simulated seeds passed, plain, spread and with disks that go back. In them a fold caught up 106 times.
 
 ## Cheaper steps: missed
 
@@ -119,5 +127,5 @@ At 67,000 events/s, its first step took 0.57 CPU-seconds in place of 1.08. A hom
 
 ## Wrong guesses
 
-- That slices alone would cure the shared disk. They shorten a queue, but the disk had no bandwidth left.
+- That slices and 5 s would cure the shared disk. They shorten a queue, but the disk had no bandwidth left.
 - That dirty pages were to blame. Kestrel left few, and those of the machine hardly moved at a closing.
