@@ -4,7 +4,6 @@ import struct
 from collections.abc import Iterator
 from enum import IntEnum
 
-import numpy as np
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
@@ -76,7 +75,7 @@ class FrameReader:
             if self._body is None and at + length <= size:
                 body = memoryview(bytes(data[at : (at := at + length)]))
             else:
-                body = self._body = self._body or np.empty(length, np.uint8).data  # A bytearray would be cleared first.
+                body = self._body = self._body or memoryview(bytearray(length))
                 piece = memoryview(data)[at : (at := at + length - self._filled)]
                 body[self._filled : self._filled + len(piece)] = piece
                 self._filled += len(piece)
