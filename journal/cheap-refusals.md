@@ -2,7 +2,7 @@
 
 **Problem.** With five times the capacity offered, 85% of it should be saved, for bodies of any size. A crowd with bodies of 64 KB got 66%.
 
-**Result.** The target is met under TLS, and is still missed in plain HTTP for large crowds of short bodies. [What stands in the way](#what-stands-in-the-way) is the promise of a 429 within a second.
+**Result.** The target is still missed. Crowds now get 75 to 92% on whole cores, and far larger ones get less in plain HTTP. [What stands in the way](#what-stands-in-the-way) is the promise of a 429 within a second.
 
 All runs are `benchmarks.backlog --cores 1`, for 12 s, on a virtual Xeon whose cores share real ones. Every count was right. The same code differed by up to a third from one core to the next.
 So most comparisons put two clusters on the same core, each with half the senders, and give the events saved for each CPU-second of the nodes. Such a pair still differs by about 7%.
@@ -59,7 +59,7 @@ So only fewer refusals help, and there are three ways to them:
 | A refused sender's next long body stays in the kernel, and only its head is peeked at, once in a tick | 320 KB: 137; 166, and 92; 103, and 203; 201 | **Kept.** By the samples, a refusal fell from about 100 µs to 57. |
 | The same for short bodies (`experiments/short_bodies_peeked_at.patch`) | 64 KB: 197; 169, and 103; 92. 15 KB: 84; 74 | **Worse.** Two more system calls and their Python cost more than two copies. It did save a fifth of the memory. |
 | Refused senders wait in a second batch, which the native pass serves and refuses oldest first (`experiments/refused_senders_oldest_first.patch`) | 64 KB: 336; 313 | Dropped. A refusal fell to 52 µs, but a light sender that had been refused once waited 2.3 s at the median in one run. Two more pairs were void, since their clusters did not run at the same time. |
-| Under TLS, senders of bodies up to 16 KiB are turned away too | On a whole core, 9,000 senders of 15 KB saved 41% of what 1,500 did. With it, 4,500 on half a core got 82% for each CPU-second. | **Kept.** Those two runs differ in more than the change. |
+| Under TLS, senders of bodies up to 16 KiB are turned away too | On a whole core, 9,000 senders of 15 KB saved 41% of what 1,500 did. With it, 4,500 on half a core got 82% for each CPU-second. | **Kept.** Those two runs differ in more than the change, and the second overlapped its control only in part. |
 | Opening new connections gets half as long as accepting them took | 3,500 senders of 15 KB that connect in the overload: 89; 85, and 88; 77 | Dropped |
 
 **My wrong guess** was that copies and cold caches were the cost, so that leaving bodies in the kernel would end it. They are under half of it, and Python's work for each connection took back what was saved.
@@ -68,22 +68,43 @@ So only fewer refusals help, and there are three ways to them:
 
 ## The final code
 
-To follow.
+Each crowd ran beside a few senders on another core. All had an endless backlog, so "sent" says only how often they came back.
+
+| Body | Senders | Thousands saved a second: crowd; few | Share | Times the capacity sent | Share before |
+|---|---|---|---|---|---|
+| 64 KB | 3,000 | 283; 375, and 295; 335 | **75**, 88% | 1.8, 2.0 | 69 to 85%, in four runs |
+| 64 KB | 2,100 | 315; 342 | 92% | 1.4 | |
+| 320 KB | 1,500 | 223; 272, and 232; 276 | **82, 84%** | 6.3, 6.1 | Not run beside a control |
+| 64 KB, under TLS | 3,000 | 277; 312 | 89% | 1.4 | |
+
+With four requests due each second, 2,100 ad servers offer five times this capacity. Under TLS, a third of the crowd's attempts timed out. A light sender waited 0.91 s at most, and was served normally within 0.8 s of the end.
+The gain in plain HTTP with 64 KB is within the noise of these cores.
 
 ## A crowd that connects during the overload
 
 This is the worst case that I found, and it is open ([bug 111](bugs/bug-111-timeout-storm.md)). A heavy client's new connections get little time while saving is slow, and each that is refused is closed. So it comes back, and is refused again.
-With 3,000 senders of 15 KB on half a core, two runs that had 17,000 and 28,000 such refusals saved 103 and 90 thousand for each CPU-second. One in which all had connected in time saved 222.
+With 3,000 senders of 15 KB on half a core, a run before these changes had 17,000 such refusals, and one after them 28,000. They saved 103 and 90 thousand for each CPU-second. One in which all had connected in time saved 222.
 
 Opening such a connection once would be cheaper, if its sender keeps it. A flood's senders don't, and nothing in a first request says which it is. A client's record of keeping its connections could.
 
 ## Floods of connections
 
-See [bug 1585](bugs/bug-1585-admitted-too-late.md).
+These are all runs of the history check's seed 11205, before and after the fix of [bug 1585](bugs/bug-1585-admitted-too-late.md). None lost an event or gave a wrong answer.
+
+| Faults | Cores | Before | After |
+|---|---|---|---|
+| Floods of connections and events, and kills | Its own | Passed | Passed |
+| The same, with the dropped change for new connections | Its own | | **Failed:** 968 unanswered and about 900 late 429s, [beside a node's new folds](bugs/bug-113-late-refusals.md#while-a-restarted-node-builds-its-folds) |
+| Four floods of connections | Its own | Passed | **Failed:** 1,374 late 429s of up to 1.4 s, and none unanswered |
+| The same, both at once | Its own | **Failed:** 22 unanswered, and about 815 late 429s | **Failed:** 8 late 429s, and none unanswered |
+| The same, both at once. The second had the dropped change. | Shared | **Failed:** 10 unanswered | **Failed,** only since one flood's client was too starved to send anything |
+
+**So the seed still doesn't pass reliably.** With the final code, no request of ten floods of connections went unanswered. What is left is bug 113. Both runs' late 429s came in a flood that fell on the issuing of invoices.
+In the one that I looked into, the median 429 took 0.3 to 0.5 s, and the late ones came in two bursts of a second. That looks like one node stalling, and I did not trace it.
 
 ## Live events beside a backlog
 
-The tester's script ran three times on the final code, on cores of its own. The live senders' longest waits were **1.1**, 0.5 and 0.4 s, and none of their requests was refused. So the limit of 1 s was missed once.
+The tester's script ran three times on cores of its own, with the dropped change for new connections still in. The live senders' longest waits were **1.1**, 0.5 and 0.4 s, and none of their requests was refused. So the limit of 1 s was missed once.
 
 ## Counting the controls
 

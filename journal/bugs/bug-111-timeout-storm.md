@@ -59,3 +59,5 @@ were saved from 32 s after the spike, amid thousands of refusals and time-outs a
 about 165 a second then. That was [bug 342](bug-342-storm-below-capacity.md).
 
 The latest measurements, and today's design, are in [floods](../floods.md).
+
+Senders that would keep their connections meet it too, [if they connect during an overload](../cheap-refusals.md#a-crowd-that-connects-during-the-overload).

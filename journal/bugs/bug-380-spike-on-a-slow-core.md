@@ -48,3 +48,5 @@ In both releases, archiving begins about 30 s into the run and takes a quarter o
 
 `tests/simulator/test_crowd.py` requires 85% of the capacity, and an end to the overload, on a virtual clock.
 `tests/known_bugs/test_380_refusals_slow_the_catching_up.py` has what is left: a crowd that sends about ten times the capacity gets 69% of it. See [the latest work](../live-before-backlogs.md).
+
+[A later entry](../cheap-refusals.md#what-stands-in-the-way) has what a refusal costs, and why native code could not end this.
