@@ -171,3 +171,32 @@ Now a node's overload slows streams only to 1,000 messages a second, as its stra
 3. Let a sender that is behind send larger requests, or two at once, and give the generator more processes. That shortens every bad spell.
 4. Subtract only the CPU time that held the interpreter's lock, and let the usual loss learn only while peers lose as much. That should end the late handovers.
 5. Bring senders back to recovered gateways (`experiments/recovered_gateways_ask_for_senders.patch`).
+
+## The third version
+
+**Handovers are no longer late, and the target is still missed on a shared disk (bug 1470).** With the data in memory and a quiet host, p99 is 0.6 to 1.0 s.
+
+The benchmark now begins its load on a whole minute, so every run closes a full minute, in second 35. That is harder than any run above. The generator is 0.6.0's, with 14 processes in place of 10,
+which took its busiest from 95-100% of a core to about 65%.
+
+### What changed
+
+| Change | Why | Evidence |
+|---|---|---|
+| After a late timer the next has no pause, and only the CPU time of the loop and of Python's threads is subtracted | The meter took 5 ms off every stop, and the native passes beside the loop excused the rest. | Nodes stopped half the time show 36 to 55%, against 22 to 40. Sound ones show 5 to 20%. |
+| A follower states no less than its mean loss over a second, in place of the rule of bug 1591. An heir loses half as much, and not a third. The usual loss is deleted. | Each of these made handovers late. | With the new meter, and not timed apart from it: in seven runs on hosts that withheld under 80 CPU-s, every log left its stopped leader in 0.4 to 1.0 s. Before, some took 2 to 6. |
+| An excess of a tenth of the time counts too, if it lasts for about 2 s | On machines with four cores, sound loops lose 15 to 25%, so no ratio is ever reached. | The simulator. On 24 machines at 2 million events/s, with the changes below and a new placement, a turn's last log went from 168 to 63 ms. |
+| A stand-in hands back only if it leads another log | Logs returned to machines that were still bad, which had only looked well without them. | Not timed by itself |
+| A machine is saturated below 1.2 free cores, and stolen time counts as free | Machines with half of four cores free counted as saturated, which forbade a handover from one that had 50% stolen. | Not timed by itself |
+| A mild loss is on trial for 30 s, and a relapse delays the next hand-back eightfold | [Bug 1630](bugs/bug-1630-a-full-log-goes-to-and-fro.md), which the rule of the lasting excess caused | The simulator |
+| A busy gateway's rest begins at 2 s, in place of 60 | It took the senders that slow gateways sent over for its own coming back. | A unit test. **The pile-up remains:** 900 to 1,100 senders on some gateways. |
+| A slow gateway also dismisses senders that come after its own have left | | 20 to 75 stay, against 105 to 155 |
+
+### What failed, and wrong guesses
+
+- **Comparing by a difference of 0.2 alone** moved logs between machines that all stopped for 0.1 s at a time: up to 8 times in 25 s in the simulator. So a moment needs a ratio, and a difference needs time.
+- **Dismissing 80% of a slow gateway's senders each second,** in place of 32%, together with never lingering for two ticks under overload: 3.8 s against 0.59 in memory. That host withheld 44 CPU-s against 1, so this only shows no gain. It does not ship.
+- **The pile-up is mostly the balance at work.** The gateways with over 1,000 senders lead small logs, and their loops are no busier than others, since requests are read beside the loop. It hurts only when such a node is the next to be slow.
+  Asking for senders back was not built again. A dismissed sender lands anywhere, so refilling two gateways takes about 5,000 handshakes, and would spare the others about 3% of a loop. That is an estimate.
+- **The shipped client needs no change to catch up.** It already sends all that has gathered, up to 512 KiB, in up to four requests at once. Only the generator is bound to 62 events and one request.
+- The history check's slow faults now cause handovers, with no change to them: 36 in eight faults of `--seed 1630 --nodes 4`. Every promise held.

@@ -136,3 +136,12 @@ def test_only_a_replica_that_is_slow_just_after_taking_the_lead_is_remembered_to
         pacing.gave_up(led_s, 0.0)
         pacing.measure(WELL, WELL, 0.0, 1.0)
         assert pacing.offer(1.0) == offered and pacing.offer(REMEMBERED_S) == WELL
+
+
+def test_a_stand_in_waits_far_longer_if_the_log_soon_comes_to_it_again():
+    pacing, waits_s = Pacing(), []
+    for stands_in_at, hands_back_at in (0, 5), (15, 35), (45, 200), (300, 305):
+        pacing.stand_in(stands_in_at)
+        waits_s.append(pacing.hand_back_s)
+        pacing.handed_back(hands_back_at)
+    assert waits_s == [2, 16, 128, 2]

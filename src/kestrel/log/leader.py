@@ -45,6 +45,8 @@ class Leader:
         self._stands_in_for = replica.plan.nodes[0] if stands_in else ""
         """The planned leader, if this one has taken over because a leader was slow."""
         self._seen_slow_at = now.monotonic
+        if stands_in:
+            replica.pacing.stand_in(now.monotonic)
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -294,13 +296,16 @@ class Leader:
             self._draining = replica.fitness is not Fitness.AILING and not (is_slow or self._stands_in_for)
             if is_slow:
                 replica.pacing.gave_up(now.monotonic - self._began, now.monotonic)
+            elif self._successor == self._stands_in_for:
+                replica.pacing.handed_back(now.monotonic)
 
     def _planned(self, now: Now) -> tuple[str, ...]:
         """Those that the plan would have lead. A stand-in waits until the planned leader has been well for a while."""
         node, nodes = self.replica.node, self.replica.plan.nodes
         if node not in nodes:
             return nodes
-        return () if self._stands_in_for and now.monotonic - self._seen_slow_at < timing.HAND_BACK else nodes[:1]
+        is_early = now.monotonic - self._seen_slow_at < self.replica.pacing.hand_back_s
+        return () if self._stands_in_for and is_early else nodes[:1]
 
     def _quicker(self, peers: dict[str, Peer], now: Now) -> list[str]:
         """Peers may have begun to suffer at the same moment, so what they said before that is no comparison.

@@ -10,6 +10,8 @@ from collections.abc import Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel.log.timing import HAND_BACK
+
 SLOW_LOST = 0.2
 HARMFUL_WAIT_S = 0.005
 """A request passes its leader's loop four times, and waits this long each time."""
@@ -23,6 +25,9 @@ MARGIN = 0.2
 ON_TRIAL_S, REMEMBERED_S, LONGEST_REMEMBERED_S = 5.0, 80.0, 320.0
 """A replica that is slow within the first of these after it took the lead is taken to be so for the second, which
 doubles with each relapse. Under a CPU quota it loses no time until it leads, so the log would go round and round."""
+MILD_LOST, RELAPSE_S, LONGER_WAIT = 0.3, 30.0, 8
+"""A full loop waits for cores because of its own load, and that follows the log. So for a mild loss the trial lasts
+`RELAPSE_S`. A stand-in that gets a log again that soon after handing it back waits so many times longer."""
 LEAST_RUNNABLE = 0.3
 """A loop that has less work shows only a part of what it would wait for crowded cores."""
 _LEAST_BUSY = 0.1
@@ -66,7 +71,8 @@ class Pacing:
         self._leads_others = False
         self._excesses: dict[str, float] = {}
         """While it leads: how much more than each follower it has lately lost."""
-        self._compared_at = self._trial_counts_until = -math.inf
+        self.hand_back_s = HAND_BACK
+        self._handed_back_at = self._compared_at = self._trial_counts_until = -math.inf
 
     def measure(self, recent: Pace, lasting: Pace, cost: float, now: float, leads_others: bool = False) -> None:
         """`lasting` leaves out a single hiccup. `cost` is the share of a loop that leading adds to following."""
@@ -109,11 +115,19 @@ class Pacing:
         """Whether a stand-in should give the log back, if the slow replica stays like this.
 
         A machine loses less without its log, so that is a risk. It is worth it only to a node that leads other logs.
+        A replica that has failed its trial states at least `MILD_LOST`.
         """
-        return self._leads_others and offer.lost < min(self._recent.lost, SLOW_LOST) + LASTING_EXCESS
+        return self._leads_others and offer.lost < min(self._recent.lost + LASTING_EXCESS, MILD_LOST)
+
+    def stand_in(self, now: float) -> None:
+        self.hand_back_s = LONGER_WAIT * self.hand_back_s if now < self._handed_back_at + RELAPSE_S else HAND_BACK
+
+    def handed_back(self, now: float) -> None:
+        self._handed_back_at = now
 
     def gave_up(self, led_s: float, now: float) -> None:
-        if led_s < ON_TRIAL_S and not self.failed_trial(now):
+        trial_s = RELAPSE_S if self._lasting.lost < MILD_LOST else ON_TRIAL_S
+        if led_s < trial_s and not self.failed_trial(now):
             is_relapse = now < self._trial_counts_until + LONGEST_REMEMBERED_S
             self._remembered_s = min(2 * self._remembered_s, LONGEST_REMEMBERED_S) if is_relapse else REMEMBERED_S
-            self._trial_lost, self._trial_counts_until = self._lasting.lost, now + self._remembered_s
+            self._trial_lost, self._trial_counts_until = max(self._lasting.lost, MILD_LOST), now + self._remembered_s

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from functools import partial
 
 import pytest
 
@@ -181,6 +183,27 @@ def test_a_log_stops_moving_if_each_machine_is_slow_only_while_it_leads():
                 assert before < (settled := terms(world)) <= before + 4
                 await asyncio.sleep(RELIEF_S + 10)
                 assert terms(world) == settled
+
+    simulate(0, story)
+
+
+def test_a_log_does_not_go_to_and_fro_if_a_mild_loss_follows_it():
+    """Bug 1630. The loss shows too late for the short trial."""
+
+    async def story(world):
+        async with loaded(world, partitions=3):
+            before, idle_at = world.routes[0].term, dict.fromkeys(world.processes, 0.0)
+
+            def is_full(name):
+                is_leader = world.processes[name].node.partitions[0].leading
+                idle_at[name] = idle_at[name] if is_leader else time.monotonic()
+                return is_leader and time.monotonic() > idle_at[name] + 5
+
+            with contextlib.ExitStack() as loads:
+                for name in world.processes:
+                    loads.enter_context(slowed(world, name, share=0.26, only_while=partial(is_full, name)))
+                await asyncio.sleep(55)
+            assert before < world.routes[0].term <= before + 4
 
     simulate(0, story)
 
