@@ -2,7 +2,8 @@
 
 **Problem.** Three nodes on three cores must carry 1.4 times what 0.6.0 does under TLS. [The last attempt](capacity-of-0.7.0.md) showed no ratio, and had no ledger by stage.
 
-**Result.** RESULT
+**Result.** **The target is missed: 0.7.0 carries about 1.25 times as much.** In one pair it carried 1.26 times a rate that 0.6.0 just failed to carry, and it failed at 1.3, 1.38 and 1.39 times.
+That is the whole release's gain. The changes here give an estimated 5% of an event's CPU. The other two shapes were carried at 1.24 and 1.3 times, in one short run each, which shows neither version's limit.
 
 All figures are from a virtual Xeon with 32 cores, Python 3.11.7 without PGO, and OpenSSL 3.0. A load from memory takes 165 ns there. Its load average was 14 to 64,
 and that changed an event's cost by up to a fifth, even on reserved cores. So only runs that were made at the same time compare. The generator is 0.6.0's. Every count was right in every run.
@@ -85,6 +86,8 @@ Connections between nodes now use the session that clients' connections do, in p
 That is 0 to 14% of a message, or about 1% of the cluster. **I had expected half.** The profile had put 1,280 ns an event there against a floor of 350, and I took the gap for the layer's copies.
 It is mostly OpenSSL's and the kernel's code, which has left the caches since the last message.
 
+My first version also loaded NumPy into every serving process, to spare clearing a frame's body. A test of their size found that.
+
 ### Fewer calls in a replica's poll
 
 A replica remembers what it needs of its route, and reads the clocks without generators. By the profile that removes about 15,000 of 313,000 calls a second, which no run here could resolve.
@@ -112,10 +115,39 @@ The probes of lost time, the third fold and reads that ride on entries were stil
 
 ## Against 0.6.0
 
-TABLE
+`benchmarks.capacity --tls`, for 90 s with two closings. Both versions ran at once on eight cores each, with one disk. The cores were swapped from one pair to the next.
+They did not run in turn, since the machine's speed changed within minutes. Rates are thousands a second, and **bold** is carried.
+
+| Pair | Version | Offered | Saved | Freshness p99, s | µs an event | Cores: nodes; serving; steps |
+|---|---|---|---|---|---|---|
+| 1 | 0.6.0 | **330** | 330 | 0.87 | 8.14 | 2.03; 0.21; 0.39 |
+| | 0.7.0, near `c8df6ffd` | 460 | 460 | 1.58 | 6.29 | 2.00; 0.30; 0.52 |
+| 2 | 0.6.0 | 350 | 309 | 31 | 9.20 | 2.14; 0.20; 0.45 |
+| | `2fc0e430` | 440 | 354 | 53 | 8.03 | 1.95; 0.30; 0.51 |
+| 3 | 0.6.0 | 300 | 300 | 1.72 | 9.13 | 2.02; 0.20; 0.41 |
+| | `2fc0e430` | 390 | 392 | 2.89 | 7.25 | 1.95; 0.29; 0.52 |
+| 4 | 0.6.0 | 270 | 270 | 1.08 | 9.82 | 1.98; 0.22; 0.36 |
+| | `4965e846` | **340** | 340 | 0.98 | 8.15 | 1.90; 0.35; 0.45 |
+| 5 | 0.6.0 | 280 | 281 | 1.09 | 9.10 | 1.94; 0.19; 0.37 |
+| | `4965e846` | 385 | 378 | 3.29 | 7.31 | 1.91; 0.29; 0.49 |
+
+In the second pair both clusters collapsed, and both generators fell 3 to 7 s behind. So it says little about the nodes. I suspect the host, but did not trace it.
+
+The other shapes, once each and for 25 s, at any moment of the minute:
+
+| Shape | Version | Offered and saved | Freshness p99, s | µs an event | All cores |
+|---|---|---|---|---|---|
+| Two events a request | 0.6.0 | **40** | 0.54 | 53.5 | 2.14 |
+| | `2fc0e430` | **52** | 0.52 | 42.9 | 2.23 |
+| Events of 1.2 KB | 0.6.0 | **90** | 0.79 | 30.2 | 2.71 |
+| | `2fc0e430` | **112** | 0.97 | 25.4 | 2.86 |
+
+Fixed costs make an event cheaper at a higher rate, so these µs are no ratio at equal load.
 
 ## What stands in the way
 
 - **No stage has over 17%, and no function of a node over 6%.** The native kernels take in a cluster about what they do in a loop.
+- **Serving takes 0.3 cores where 0.6.0's takes 0.2,** for no more messages. Readers of receipts are [now answered there](capacity-of-0.7.0.md#why-serving-takes-twice-the-cpu).
 - **About a third of the CPU is the interpreter,** and goes by turns, messages and readers. Longer turns would cut it, but 3,000 senders with one request each need an answer within 210 ms at 470,000 events/s.
 - **A closing needs the CPU that the mean leaves.** Steps, runs of ids and their copies are a quarter of all, and a cluster that is 95% busy falls behind for ten seconds.
+  In the fifth pair, 0.7.0 stayed near 0.8 s for the minute before the second closing, and then fell 3.7 s behind.
