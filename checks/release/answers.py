@@ -8,6 +8,8 @@ from functools import partial
 
 import numpy as np
 
+from .browsers import AGENT
+from .lab import CLIENTS
 from .model import INVALID, NEVER, VALID, Events, cents, figures, ms, table, unsummed_as_missing
 from .record import CAMPAIGNS, MINUTE, SLOTS, TYPES
 
@@ -43,11 +45,14 @@ class Advertiser:
         )
         self.minutes, self.logged = sorted(self.sent), None
         self.contents, self.closed, self.final, self.exact = {}, {}, {}, []
-        self.rates = [entry for entry in record["rates"] if entry["advertiser"] == name]
+        self.rates, self.budgets = (
+            [entry for entry in record[kind] if entry["advertiser"] == name] for kind in ("rates", "budget")
+        )
 
     def judge(self):
         self.raw_log()
-        for part in self.polls, self.wide, self.streams, self.feed, self.spend, self.totals, self.invoices:
+        live = self.polls, self.wide, self.streams, self.feed, self.spend, self.states
+        for part in *live, self.totals, self.invoices:
             part()
         return self.check
 
@@ -63,6 +68,9 @@ class Advertiser:
             rows, seen = defaultdict(list), set()
             for line in map(json.loads, entry["text"].splitlines()):
                 event, verdict = line["event"], line["verdict"]
+                if event["id"].startswith("browser"):
+                    added = [event.pop(name, None) for name in ("seen", "ip", "user_agent")]
+                    self.check("the collector adds what it saw", added[0] and added[1:] == [CLIENTS, AGENT], line)
                 key, minute = (event["type"], event["id"]), event["time"] // MINUTE * MINUTE
                 self.check("P1 a resend is a duplicate", (key in seen) == (verdict == "duplicate"), line)
                 if key not in seen:
@@ -196,28 +204,31 @@ class Advertiser:
         dated = [entry["rates"] for entry in self.rates[:known] if entry["rates"].get("from", 0) <= minute]
         return max(reversed(dated), key=lambda rates: rates.get("from", 0))
 
-    def spend(self):
+    def spend_between(self, since, until):
         """Spend names no epochs or rates, so each minute is bounded by all that it may have had."""
+        set_before = sum(change["t1"] < since for change in self.rates)
+        changes = range(set_before, sum(change["t0"] < until for change in self.rates) + 1)
+        counts, amounts = np.zeros((2, 3, 3, 4), object), np.zeros((2, 3), object)
+        for minute in self.minutes:
+            epochs, rates = self.epochs.possible(minute, since, until), [self.rates_of(minute, n) for n in changes]
+            for side, (pick, events, time) in enumerate([(np.min, self.saved, since), (np.max, self.sent, until)]):
+                tables = [self.count(events, minute, epoch, time) for epoch in epochs]
+                summed = [self.epochs.given[epoch]["order"].get("sums", {}) for epoch in epochs]
+                counts[side] += pick(list(map(unsummed_as_missing, tables, summed)), 0)
+                amounts[side] += pick([list(map(partial(cents, r), CAMPAIGNS, t)) for t in tables for r in rates], 0)
+        counts[..., INVALID] = 0
+        return counts, amounts
+
+    def spend(self):
         held = {}
         for entry, answer in answers(self.record["spend"], self.name):
             own = next((each for each in answer["advertisers"] if each["advertiser"] == self.name), {})
             held = (held if "after=" in entry["path"] else {}) | own.get("campaigns", {})
             since, until = ms(own.get("as_of", answer["as_of"])), entry["t1"] + 1
-            set_before = sum(change["t1"] < since for change in self.rates)
-            if not set_before or (not own and (answer["unavailable_partitions"] or answer["unknown"])):
+            is_priced = any(change["t1"] < since for change in self.rates)
+            if not is_priced or (not own and (answer["unavailable_partitions"] or answer["unknown"])):
                 continue
-            changes = range(set_before, sum(change["t0"] < until for change in self.rates) + 1)
-            counts, amounts = np.zeros((2, 3, 3, 4), object), np.zeros((2, 3), object)
-            for minute in self.minutes:
-                epochs, rates = self.epochs.possible(minute, since, until), [self.rates_of(minute, n) for n in changes]
-                for side, (pick, events, time) in enumerate([(np.min, self.saved, since), (np.max, self.sent, until)]):
-                    tables = [self.count(events, minute, epoch, time) for epoch in epochs]
-                    summed = [self.epochs.given[epoch]["order"].get("sums", {}) for epoch in epochs]
-                    counts[side] += pick(list(map(unsummed_as_missing, tables, summed)), 0)
-                    amounts[side] += pick(
-                        [list(map(partial(cents, r), CAMPAIGNS, t)) for t in tables for r in rates], 0
-                    )
-            counts[..., INVALID] = 0
+            counts, amounts = self.spend_between(since, until)
             got = table({"campaigns": held})
             for i, campaign in enumerate(CAMPAIGNS):
                 types = held.get(campaign, {}).get("types", {})
@@ -229,6 +240,22 @@ class Advertiser:
                 amount = Fraction(held.get(campaign, {}).get("amount", 0)) * 100
                 least, most = map(round, amounts[:, i])
                 self.check("spend has the right amounts", least <= amount <= most, entry, least, amount, most)
+
+    def states(self):
+        """The budget has one limit for the whole run at any time, so it is spent once the cost has reached that."""
+        streams = defaultdict(dict)
+        for entry, answer in answers(self.record["states"], self.name):
+            held, since, until = streams[entry["t0"]], ms(answer["as_of"]), entry["t1"] + 1
+            held |= {each["campaign"]: each["state"] for each in answer["states"] if each["advertiser"] == self.name}
+            set_before, begun = (sum(each[t] < at for each in self.budgets) for t, at in (("t1", since), ("t0", until)))
+            if not begun:
+                self.check("only a budget is ever spent", "spent" not in held.values(), entry)
+            elif set_before and "unknown" not in held.values():
+                limits = [Fraction(each["limit"]) * 100 for each in self.budgets[set_before - 1 : begun]]
+                least, most = self.spend_between(since, until)[1][:, 0]
+                state = held.get(CAMPAIGNS[0], "open")
+                right = most >= min(limits) if state == "spent" else least < max(limits)
+                self.check(f"a budget is {state} only when it should be", right, entry, least, most, limits)
 
     def totals(self):
         for entry, answer in answers(self.record["total"], self.name):
@@ -254,6 +281,7 @@ class Advertiser:
 
     def invoices(self):
         issued, books = {}, defaultdict(lambda: np.zeros((len(CAMPAIGNS), 1 + len(TYPES)), object))
+        paid = []
         for entry, invoice in answers(self.record["invoice"], self.name):
             period = ms(invoice["from"]), ms(invoice["to"])
             if period in issued:
@@ -265,7 +293,9 @@ class Advertiser:
             asked = [each for each in asked if each["advertiser"] == self.name and each["status"] in (0, 200, 503)]
             in_time = any(each["t0"] - 1000 <= issued_at <= each["t1"] + LATE_WRITE_MS for each in asked)
             self.check("an invoice is issued only on request", in_time, entry)
-            total = sum(Fraction(line["amount"]) for line in lines)
+            entries = lines + invoice.get("overdelivery", [])
+            total = sum(Fraction(line["amount"]) for line in entries)
+            paid += [Fraction(line["amount"]) * 100 for line in entries if line["campaign"] == CAMPAIGNS[0]]
             self.check("an invoice adds up", total == Fraction(invoice["total"]), entry)
             for line in lines:
                 span = (ms(line["from"]), ms(line["to"])) if "invoice" in line else period
@@ -290,3 +320,7 @@ class Advertiser:
             for span in issued:
                 wrong = books[span] - self.billed(span, len(self.rates), final.get)
                 self.check("all invoices together bill each event once", not wrong.any(), entry, span, wrong)
+            for budget in self.budgets[-1:]:
+                limit, cost = Fraction(budget["limit"]) * 100, sum(books[span][0, 0] for span in issued)
+                right = sum(paid) <= limit and abs(sum(paid) - min(cost, limit)) <= len(paid)
+                self.check("all invoices together bill up to the budget", right, entry, sum(paid), cost, limit)

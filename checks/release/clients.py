@@ -9,7 +9,7 @@ import time
 from collections import deque
 
 from .lab import PORT
-from .record import CAMPAIGNS, HEAVY, LIGHT, MINUTE, SLOTS
+from .record import AGENCY, CAMPAIGNS, HEAVY, LIGHT, MINUTE, SLOTS
 
 PRICES = [0, 3, 1.25, "0.0000005", "0.0000015", "17.123456789", "98765432.109876", -1, "free", None, 1_000_000_000]
 BROKEN = (OSError, http.client.HTTPException)
@@ -28,7 +28,7 @@ class Client:
 
     def __init__(self, run, name, timeout=4):
         self.run, self.name, self.timeout, self.connection = run, name, timeout, None
-        self.random = random.Random(f"{run.seed} {name}")
+        self.random, self.token = random.Random(f"{run.seed} {name}"), run.lab.token
         self.tls = ssl.create_default_context(cafile=run.lab.ca)
         self.gateways = itertools.cycle(self.random.sample(run.lab.nodes, len(run.lab.nodes)))
 
@@ -43,7 +43,7 @@ class Client:
             self.connection = http.client.HTTPSConnection(self.gateway.ip, PORT, timeout=1.5, context=self.tls)
             self.connection.connect()
             self.connection.sock.settimeout(self.timeout)
-        headers = {"Authorization": f"Bearer {self.run.lab.token}", **(headers or {})}
+        headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         if body is not None:
             headers["Content-Type"] = "application/json" if isinstance(body, dict) else "application/x-ndjson"
             body = (json.dumps(body) if isinstance(body, dict) else body).encode()
@@ -75,6 +75,27 @@ class Client:
             time.sleep(0.3)
         return answer
 
+    def issue(self, kind, **more):
+        """Asks for a token. A repeat only leaves one more behind."""
+        return self.insist("token", "POST", "/v1/tokens", {"kind": kind, "name": self.name, **more})[1]["token"]
+
+    def messages(self, kind, path, **notes):
+        """Records and yields a stream's messages, until it breaks or the run ends."""
+        notes |= {"client": self.name, "path": path, "t0": now()}
+        try:
+            response = self.open("GET", path)
+            notes["via"] = self.gateway.name
+            if response.status != 200:
+                self.run.record(kind, **notes, t1=now(), status=response.status, text=response.read().decode())
+            while not self.run.stop_reading.is_set() and (line := response.readline().decode()).endswith("\n"):
+                if line.startswith("data:"):
+                    message = json.loads(line[5:])
+                    self.run.record(kind, **notes, t1=now(), status=message.get("status", 200), text=line[5:])
+                    yield message
+        except BROKEN:
+            pass
+        self.leave()
+
 
 class Batch:
     """Events, each `copies` times under different ids. Sets of them are bit masks."""
@@ -104,6 +125,9 @@ class Batch:
         if "saved" in answer and not answer["rejected"]:
             outcome = {name: mask(sent[i] for i in answer[name]) for name in outcome}
             entry |= {"text": "", "saved": answer["saved"], "receipt": answer["receipt"]}
+            if "mark" in answer:  # The old release gives none.
+                entry["marked"] = answer["mark"] is not None
+                client.run.marks += [answer["mark"]] * entry["marked"]
         else:
             outcome["refused" if "title" in answer else "unconfirmed"] = self.owed
         client.run.record("post", batch=self.name, sent=self.owed, **outcome, **entry)
@@ -188,6 +212,8 @@ def flood(client):
 def poll(client, advertiser, with_cursor):
     run, cursor = client.run, 0
     while not run.stop_reading.wait(0.4):
+        if run.typed.is_set() and advertiser in AGENCY and client.token == run.lab.token:
+            client.token = client.issue("agency", advertisers=AGENCY)
         view = run.typed.is_set() and client.random.random() < 0.3
         first = client.random.choice([run.first, now() // MINUTE * MINUTE - MINUTE])
         path = run.counts(advertiser, first) + "&view=geo" * view + f"&after={cursor}" * with_cursor
@@ -211,20 +237,49 @@ def stream(client, advertiser, options):
         if "view" in options and not run.typed.is_set():
             continue
         path = f"/v1/counts/stream?advertiser={advertiser}&from={run.first}&after={cursor}{options}"
-        notes = {"client": client.name, "advertiser": advertiser, "path": path, "t0": now()}
-        try:
-            response = client.open("GET", path)
-            notes["via"] = client.gateway.name
-            if response.status != 200:
-                run.record("stream", **notes, t1=now(), status=response.status, text=response.read().decode())
-            while not run.stop_reading.is_set() and (line := response.readline().decode()).endswith("\n"):
-                if line.startswith("data:"):
-                    message = json.loads(line[5:])
-                    run.record("stream", **notes, t1=now(), status=message.get("status", 200), text=line[5:])
-                    cursor = max(cursor, message.get("cursor", 0))
-        except BROKEN:
-            pass
-        client.leave()
+        for message in client.messages("stream", path, advertiser=advertiser):
+            cursor = max(cursor, message.get("cursor", 0))
+
+
+def read_network(client, top, how):
+    """Polls or streams all advertisers together, with a reader's token."""
+    run, cursor = client.run, "0"
+    run.typed.wait()
+    client.token = client.issue("reader")
+    while not run.stop_reading.wait(1):
+        path = f"?all=true&top={top}&from={run.first}" + f"&after={cursor}" * (how != "plain")
+        if how == "stream":
+            for message in client.messages("network", f"/v1/counts/stream{path}"):
+                cursor = message.get("cursor", cursor)
+        else:
+            answer = client.ask("network", "GET", f"/v1/counts{path}&to={run.end()}")[1]
+            cursor = (answer or {}).get("cursor", cursor)
+
+
+def pace(client):
+    client.run.typed.wait()
+    client.token = client.issue("pacing")
+    while not client.run.stop_reading.wait(0.5):
+        for _ in client.messages("states", "/v1/spend/stream"):
+            if client.random.random() < 0.02:
+                client.leave()
+                break
+
+
+def ask_marks(client):
+    """Asks about the marks that this process was given: new and old ones under way, and in the end about all."""
+    run = client.run
+
+    def ask(marks):
+        status, answer = client.ask("marks", "POST", "/v1/marks", {"marks": marks}, asked=len(marks))
+        return status == 200 and "unknown" not in answer["marks"]
+
+    while not run.stop_sending.wait(1):
+        if run.typed.is_set() and run.marks:
+            ask(run.marks[-50:] + client.random.choices(run.marks, k=50))
+    for start in range(0, len(run.marks), 256):
+        while not ask(run.marks[start : start + 256]):
+            time.sleep(0.3)
 
 
 def follow(client, kind, path, start):

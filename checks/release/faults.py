@@ -103,6 +103,16 @@ def stutter(lab, node, chance):
     yield
 
 
+def slow(lab, node, chance):
+    """Takes about half of its time, in slices too short for a time-out."""
+    until = time.monotonic() + 15
+    while time.monotonic() < until:
+        for number in signal.SIGSTOP, signal.SIGCONT:
+            node.signal(number)
+            time.sleep(chance.uniform(0.005, 0.06))
+    yield
+
+
 def kill_children(lab, node, chance):
     for listing in Path(f"/proc/{node.process.pid}/task").glob("*/children"):
         with contextlib.suppress(OSError):
@@ -166,6 +176,6 @@ def drain(lab, node, chance):
 
 # Counting must go on through the first kind. The second kind may stop it until the machines are back.
 ONE_MACHINE = [kill, pause, power_cut, empty_disk, old_disk, hung_disk, full_disk, cut, cut_one_way, cut_one_link]
-ONE_MACHINE += [cut_from_etcd, lose_packets, stutter, kill_children, kill_with_etcd_member, drain]
+ONE_MACHINE += [cut_from_etcd, lose_packets, stutter, slow, kill_children, kill_with_etcd_member, drain]
 SEVERAL = [kill_two, kill_with_etcd, power_cut_all, false_majority]
 BY_NAME = {fault.__name__: fault for fault in ONE_MACHINE + SEVERAL}

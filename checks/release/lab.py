@@ -99,15 +99,15 @@ class Lab:
 
     def __init__(self, options, program):
         folder, nodes, partitions = options.folder, options.nodes, options.partitions
-        self.folder, self.ca = folder, folder / "ca.pem"
+        self.folder, self.ca, self.ticket_key = folder, folder / "ca.pem", secrets.token_hex(32)
         self.etcd = [Machine(options, f"e{i}", 101 + i) for i in range(3)]
         self.nodes = [Machine(options, f"n{i}", 1 + i) for i in range(nodes)]
-        self.machines = self.etcd + self.nodes
+        self.machines, self.collector = self.etcd + self.nodes, Machine(options, "collector", 201)
         self.logs = []  # Partitions and stripes, from the latest status.
         cert, key, secret = folder / "machine.pem", folder / "machine.key", folder / "secret"
         secret.write_text(secrets.token_hex(32))
         request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 90"
-        names = ",".join(f"IP:{machine.ip}" for machine in self.machines)
+        names = ",".join(f"IP:{machine.ip}" for machine in [*self.machines, self.collector])
         authority = f"-subj /O=CA -addext keyUsage=critical,keyCertSign -keyout {folder}/ca.key -out {self.ca}"
         signed = f"""-subj /O=Kestrel -CA {self.ca} -CAkey {folder}/ca.key -addext basicConstraints=CA:FALSE
             -addext subjectAltName={names} -keyout {key} -out {cert}"""
@@ -139,6 +139,18 @@ class Lab:
         for machine in self.machines:
             machine.start()
 
+    def start_collector(self, program, token):
+        collector, folder, settings = self.collector, self.folder, self.environment | {"KESTREL_TOKEN": token}
+        (folder / "ticket.keys").write_text(self.ticket_key)
+        collector.make_disk()
+        collector.program = "env"
+        collector.arguments = [f"KESTREL_{name}={settings[f'KESTREL_{name}']}" for name in ("URL", "TOKEN", "CA_FILE")]
+        collector.arguments += f"""{program} collect --host {collector.ip} --port {PORT} --workers 2
+            --queue-dir {collector.data} --key-file {folder}/ticket.keys
+            --tls-cert {folder}/machine.pem --tls-key {folder}/machine.key""".split()
+        collector.start()
+
     def close(self):
-        for machine in self.machines:
-            machine.kill()
+        for machine in [*self.machines, self.collector]:
+            if machine.process:
+                machine.kill()

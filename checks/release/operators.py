@@ -1,10 +1,11 @@
 """What staff do meanwhile: replays, resizes, rates and invoices."""
 
 import itertools
+import json
 import time
 
-from .clients import now
-from .record import ADVERTISERS, HEAVY, MINUTE
+from .clients import event, now
+from .record import ADVERTISERS, AGENCY, BUDGETED, CAMPAIGNS, HEAVY, LIGHT, MINUTE
 
 
 def versioned(client, kind, method, path, body, headers=None):
@@ -67,6 +68,18 @@ def set_rates(client, advertiser, start):
     client.run.record("rates", advertiser=advertiser, rates=rates, t0=t0, t1=now())
 
 
+def set_budget(client, advertiser):
+    """Backdates a daily budget that is about to run out, or just has."""
+    spend = client.insist("amount", "GET", f"/v1/spend?advertiser={advertiser}")[1]
+    for own in spend["advertisers"]:
+        limit = (
+            f"{float(own['campaigns'].get(CAMPAIGNS[0], {}).get('amount', 0)) * client.random.uniform(0.98, 1.04):.2f}"
+        )
+        edit, t0 = {"from": client.run.first, "campaigns": {CAMPAIGNS[0]: {"budgets": {"day": limit}}}}, now()
+        versioned(client, "put", "PATCH", f"/v1/advertisers/{advertiser}/rates", {"edits": [edit]})
+        client.run.record("budget", advertiser=advertiser, limit=limit, t0=t0, t1=now())
+
+
 def bill(client, advertiser):
     """Changes rates, also in the past, and invoices two minutes at a time. The last invoice settles everything."""
     run, start = client.run, client.run.first
@@ -82,6 +95,8 @@ def bill(client, advertiser):
             set_rates(client, advertiser, client.random.randrange(run.first, now() + MINUTE, MINUTE))
         elif start + 2 * MINUTE < now() and issue(start + 2 * MINUTE) and issue(start + 2 * MINUTE):
             start += 2 * MINUTE
+        if advertiser in BUDGETED and run.typed.is_set():
+            set_budget(client, advertiser)
     run.stop_reading.wait()
     issue(run.last)
     listed = client.insist("invoices", "GET", f"/v1/invoices?advertiser={advertiser}", advertiser=advertiser)[1]
@@ -89,6 +104,33 @@ def bill(client, advertiser):
     client.leave()
     if advertiser != HEAVY:
         client.insist("verify", "POST", f"/v1/invoices/{client.random.choice(listed['invoices'])['id']}/verify")
+
+
+def try_tokens(client):
+    """Issues, uses and revokes tokens. Each request notes what its token must get while it is valid."""
+    run, revoked = client.run, []
+    run.typed.wait()
+
+    def attempt(kind, token, revoked_at):
+        advertiser, client.token = client.random.choice(LIGHT), token
+        path, unsent = run.counts(advertiser, run.first), event(client, "forbidden", advertiser, ["impression"])
+        requests = [(200 if kind == "reader" or advertiser in AGENCY else 403, "GET", path)] * 3
+        requests += [(200 if kind == "reader" else 403, "GET", path.replace(f"advertiser={advertiser}", "all=true"))]
+        requests += [(403, "GET", path.replace("counts", "log")), (403, "POST", "/v1/events", json.dumps(unsent))]
+        due, *request = client.random.choice(requests)
+        client.leave()
+        client.ask("access", *request, due=due, revoked_at=revoked_at)
+        client.token = run.lab.token
+
+    while not run.stop_sending.wait(2):
+        kind = client.random.choice(["reader", "agency"])
+        token = client.issue(kind, **{"advertisers": AGENCY} if kind == "agency" else {})
+        for _ in range(5):
+            attempt(kind, token, None)
+        client.insist("token", "DELETE", f"/v1/tokens/{token.split('.')[2]}")
+        revoked.append((kind, token, now()))
+        for each in revoked[-3:] + client.random.choices(revoked, k=2):
+            attempt(*each)
 
 
 def watch(client):

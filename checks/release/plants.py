@@ -54,6 +54,15 @@ PLANTS = [
     ("an invoice equals a recount", "invoice", "", add("amount", 1)),
     ("all invoices together bill each event once", "invoice", "", with_(lines=[])),
     ("no invoice is lost or issued twice", "invoices", "", with_(invoices=[])),
+    (
+        "all invoices together bill up to the budget",
+        "invoice",
+        "",
+        with_(overdelivery=[{"campaign": "c0", "amount": "-999"}]),
+    ),
+    ("the network counts nothing twice or unsent", "network", "", add('other":."impressions', 1)),
+    ("the network has all that was saved", "network", "", add("clicks", -1)),
+    ("no fault, resize or upgrade loses a mark", "marks", "kept", swap("kept", "lost")),
 ]
 
 
@@ -70,6 +79,17 @@ def falsified(record):
     batch = next(post["batch"] for post in record["post"] if post["client"].startswith("send"))
     refused = [post | {"refused": post["sent"]} if post["batch"] == batch else post for post in record["post"]]
     yield "P1 nothing counts twice or unsent", {"post": refused}
+    hit = next(each["events"][0] for each in record["batch"] if "browser" in each["name"] and NAME in str(each))
+    lacking = [entry | {"text": without(json.dumps(hit["id"]), 0)(entry["text"])} for entry in record["log"]]
+    yield "P1 the log has every acknowledged event", {"log": lacking}
+    for old, new in ("spent", "open"), ("open", "spent"):
+        states = [entry | {"text": entry["text"].replace(f'"{old}"', f'"{new}"')} for entry in record["states"]]
+        yield f"a budget is {new} only when it should be", {"states": states}
+    for promise, status in (
+        ("a token may do what its kind may, and no more", 403),
+        ("a revoked token stops working, for good", 401),
+    ):
+        yield promise, {"access": [entry | {"status": 200} for entry in record["access"] if entry["status"] == status]}
     start, end = spans(record, "phase", ["no faults"])[0]
     silent = [entry for entry in record["poll"] if not start < entry["t1"] < end]
     yield "P5 fresh reading goes on beside one harmed machine", {"poll": silent}

@@ -6,6 +6,7 @@ import os
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+from . import network
 from .answers import Advertiser, Verdicts, answers
 from .faults import SEVERAL
 from .model import NEVER, Epochs, fates, ms
@@ -14,8 +15,10 @@ from .record import ADVERTISERS, HEAVY, LIGHT
 OUTAGE_MS = 15_000  # The longest stop that one harmed machine may cause.
 RECOVERY_MS = 5_000  # How long after `cluster wait` a fault may still show.
 READS = ["poll", "wide", "stream", "feed", "spend", "total", "log", "receipt", "verify", "invoices", "epochs", "status"]
+READS += ["network", "states", "amount", "marks"]
 STATUSES = {kind: [200] for kind in READS} | {"post": [200, 202], "spread": [202], "put": [200, 412]}
-STATUSES |= {"epoch": [202, 412], "invoice": [200, 409]}
+STATUSES |= {"epoch": [202, 412], "invoice": [200, 409], "token": [200]}
+REVOKED_MS = 3000
 
 
 def spans(record, kind, names=None):
@@ -37,6 +40,17 @@ def requests(record, check):
     for post in (post for post in record["post"] if "saved" in post):
         listed = sum(post[outcome].bit_count() for outcome in ("pending", "refused", "unconfirmed"))
         check("each event has one outcome", post["saved"] + listed == post["sent"].bit_count(), post)
+        if "marked" in post:
+            check(
+                "an answer has a mark if it took an event",
+                post["marked"] == bool(post["saved"] or post["pending"]),
+                post,
+            )
+    for entry, answer in answers(record["marks"], None):
+        kept = len(answer["marks"]) == entry["asked"] and {*answer["marks"]} <= {"kept", "unknown"}
+        check("no fault, resize or upgrade loses a mark", kept, entry, Counter(answer["marks"]))
+    for entry in record["hit"]:
+        check("the collector answers as documented", [entry["status"], entry["queued"]] in entry["due"], entry)
     for entry, answer in answers(record["verify"], None):
         check("audits and verifications pass", answer["ok"], entry)
     for entry in record["gate"]:
@@ -44,6 +58,19 @@ def requests(record, check):
     for entry in record["exit"]:
         check("no node ends by itself", entry["fault"] == "full_disk", entry)
     check("the run ends, and the cluster recovers from each fault", not record["broken"], {}, record["broken"][:1])
+
+
+def tokens(record, check):
+    """A gateway that is harmed may not have heard of a revocation."""
+    several = [fault.__name__ for fault in SEVERAL]
+    for entry in (entry for entry in record["access"] if entry["status"] not in (0, 429, 503)):
+        if entry["revoked_at"] is None:
+            check("a token may do what its kind may, and no more", entry["status"] == entry["due"], entry)
+            continue
+        faults = [each for each in record["fault"] if each["node"] == entry["via"] or each["name"] in several]
+        missed = any(each["t0"] - REVOKED_MS < entry["revoked_at"] and entry["t0"] < each["t1"] for each in faults)
+        allowed = [401, entry["due"]] if missed or entry["t0"] < entry["revoked_at"] + REVOKED_MS else [401]
+        check("a revoked token stops working, for good", entry["status"] in allowed, entry)
 
 
 def timing(record, check, saved, notes):
@@ -90,7 +117,13 @@ def substance(record, check, sent, notes):
             before[number] = logs
     changes["surges refused"] = sum(post["status"] == 429 and "flood" in post["client"] for post in record["post"])
     changes["replays"] = sum("replay_from" in entry["order"] for entry in record["order"])
-    for needed in "spread by hand", "gathered by hand", "spread by load", "surges refused", "replays":
+    changes["hits queued"] = sum(entry["queued"] for entry in record["hit"])
+    changes["faults of the collector"] = len(record["collector"])
+    changes["marks kept"] = sum(entry["text"].count('"kept"') for entry in record["marks"])
+    changes["revoked tokens refused"] = sum(entry["status"] == 401 for entry in record["access"])
+    changes["budgets spent"] = sum(entry["text"].count('"spent"') for entry in record["states"])
+    changes["network's answers"] = sum(entry["status"] == 200 for entry in record["network"])
+    for needed in {"spread by hand", "gathered by hand", "spread by load", *changes} - {"gathered by load"}:
         check("the run has substance", changes[needed], {}, needed)
     events = Counter()
     for (advertiser, _), rows in sent.items():
@@ -122,6 +155,8 @@ def judge(record, advertisers=ADVERTISERS):
         for promise, examples in part.examples.items():
             check.examples[promise] += examples
     requests(record, check)
+    tokens(record, check)
+    network.judge(record, check, Epochs(record), sent, saved)
     timing(record, check, saved, notes)
     substance(record, check, sent, notes)
     return check, notes

@@ -11,7 +11,7 @@ import time
 import traceback
 from pathlib import Path
 
-from . import clients, faults, operators
+from . import browsers, clients, faults, operators
 from .clients import Client, now
 from .lab import Lab
 from .record import ADVERTISERS, HEAVY, LIGHT, MINUTE, Recorder
@@ -26,11 +26,14 @@ class Run:
         self.lab = Lab(options, options.old or NEW)
         self.first, self.last = (now() // MINUTE - 6) * MINUTE, None
         self.typed, self.surge, self.stop_sending, self.stop_reading = (multiprocessing.Event() for _ in range(4))
-        self.by_hand = threading.Lock()
+        self.by_hand, self.marks = threading.Lock(), []
         self.record = Recorder(options.folder, "story")
 
+    def end(self):
+        return self.last or (now() // MINUTE + 2) * MINUTE
+
     def counts(self, advertiser, first):
-        return f"/v1/counts?advertiser={advertiser}&from={first}&to={self.last or (now() // MINUTE + 2) * MINUTE}"
+        return f"/v1/counts?advertiser={advertiser}&from={first}&to={self.end()}"
 
     @contextlib.contextmanager
     def step(self, kind, name, **notes):
@@ -189,6 +192,8 @@ class Run:
 
                 self.until("closing", exact)
                 client.insist("total", "GET", path + "&step=total", advertiser=advertiser)
+        for top in 0, 3, 100:
+            client.insist("network", "GET", f"/v1/counts?all=true&top={top}&from={self.first}&to={self.last}")
         self.stop_reading.set()
         for advertiser in LIGHT:
             path = self.counts(advertiser, self.first).replace("counts", "log")
@@ -200,14 +205,20 @@ class Run:
         polls = [(clients.poll, name, cursor) for name in ADVERTISERS for cursor in (False, True)]
         polls += [(clients.follow, "feed", "/v1/changes", f"?from={self.first}")]
         polls += [(clients.follow, "spend", "/v1/spend", ""), (clients.poll_wide,)]
+        polls += [(clients.read_network, 3, "cursor"), (clients.read_network, 0, "plain")]
         kinds = ["", "&delta=true", "&view=geo"]
         streams = [(clients.stream, name, kind) for name in ADVERTISERS[-4:] for kind in kinds]
+        streams += [(clients.read_network, 3, "stream"), (clients.read_network, 100, "stream"), (clients.pace,)]
+        floods = [(clients.flood,)] * self.options.floods + [(clients.ask_marks,)]
         try:
             self.cluster("wait")
-            senders = [self.process("send", [(clients.send,)] * 8)]
-            senders += [self.process(f"flood{name}", [(clients.flood,)] * self.options.floods) for name in "ab"]
+            self.lab.start_collector(NEW, Client(self, "collector").issue("ingest"))
+            senders = [self.process("send", [(clients.send,)] * 8 + [(clients.ask_marks,)])]
+            senders += [self.process(f"flood{name}", floods) for name in "ab"]
+            senders.append(visitors := self.process("browser", [(browsers.browse,)] * 4))
             readers = [self.process("poll", polls), self.process("stream", streams)]
-            staff = self.threads("staff", [(operators.replay,), (operators.resize,)])
+            staff = self.threads("staff", [(operators.replay,), (operators.resize,), (operators.try_tokens,)])
+            staff += self.threads("collector", [(browsers.harm_collector, visitors)])
             billing = self.threads("bill", [(operators.watch,)] + [(operators.bill, name) for name in ADVERTISERS])
             self.thread(self.watch_host)
             self.play()
