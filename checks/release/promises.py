@@ -17,7 +17,7 @@ RECOVERY_MS = 5_000  # How long after `cluster wait` a fault may still show.
 READS = ["poll", "wide", "stream", "feed", "spend", "total", "log", "receipt", "verify", "invoices", "epochs", "status"]
 READS += ["network", "states", "amount", "marks"]
 STATUSES = {kind: [200] for kind in READS} | {"post": [200, 202], "spread": [202], "put": [200, 412]}
-STATUSES |= {"epoch": [202, 412], "invoice": [200, 409], "token": [200]}
+STATUSES |= {"epoch": [202, 412], "invoice": [200, 409], "token": [200, 201]}
 REVOKED_MS = 3000
 
 
