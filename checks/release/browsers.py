@@ -10,7 +10,7 @@ import time
 import jwt
 
 from .clients import BROKEN, event, now
-from .record import LIGHT
+from .record import BROWSED
 
 AGENT = "A browser"
 USUAL = {"impression": 200, "click": 302}
@@ -47,9 +47,7 @@ def browse(client):
     for serial in itertools.count():
         if run.stop_sending.wait(0.05):
             return
-        sample = event(
-            client, f"{client.name}-{serial}", chance.choice(LIGHT), list(USUAL), chance.choice([0, 0, 90_000])
-        )
+        sample = event(client, f"{client.name}-{serial}", BROWSED, list(USUAL), chance.choice([0, 0, 90_000]))
         kind, key = sample["type"], run.lab.ticket_key
         claims = {name: value for name, value in sample.items() if name != "type"}
         claims |= {"exp": now() // 1000 + 86_400, "url": "https://shop.example/"}

@@ -4,7 +4,7 @@ import json
 import re
 
 from .promises import judge, parallel, spans
-from .record import LIGHT
+from .record import BROWSED, LIGHT
 
 NAME = LIGHT[-1]
 
@@ -79,9 +79,6 @@ def falsified(record):
     batch = next(post["batch"] for post in record["post"] if post["client"].startswith("send"))
     refused = [post | {"refused": post["sent"]} if post["batch"] == batch else post for post in record["post"]]
     yield "P1 nothing counts twice or unsent", {"post": refused}
-    hit = next(each["events"][0] for each in record["batch"] if "browser" in each["name"] and NAME in str(each))
-    lacking = [entry | {"text": without(json.dumps(hit["id"]), 0)(entry["text"])} for entry in record["log"]]
-    yield "P1 the log has every acknowledged event", {"log": lacking}
     for old, new in ("spent", "open"), ("open", "spent"):
         states = [entry | {"text": entry["text"].replace(f'"{old}"', f'"{new}"')} for entry in record["states"]]
         yield f"a budget is {new} only when it should be", {"states": states}
@@ -95,10 +92,19 @@ def falsified(record):
     yield "P5 fresh reading goes on beside one harmed machine", {"poll": silent}
 
 
+def without_a_hit(record):
+    hit = next(batch["events"][0]["id"] for batch in record["batch"] if batch["events"][0]["advertiser"] == BROWSED)
+    logs = [entry | {"text": without(json.dumps(hit), 0)(entry["text"])} for entry in record["log"]]
+    return "P1 the log has every acknowledged event", {"log": logs}
+
+
 def report(record):
-    promises, changes = zip(*falsified(record), strict=True)
-    before, *after = parallel(lambda i: judge(record | [{}, *changes][i], [NAME])[0].failed, range(len(changes) + 1))
-    caught = [failed[promise] > before[promise] for promise, failed in zip(promises, after, strict=True)]
-    for promise, noticed in zip(promises, caught, strict=True):
-        print("caught" if noticed else "MISSED", promise)
+    caught = []
+    for name, plants in (NAME, falsified(record)), (BROWSED, [without_a_hit(record)]):
+        promises, changes = zip(*plants, strict=True)
+        records = [record, *(record | change for change in changes)]
+        before, *after = parallel(lambda i, r=records, n=name: judge(r[i], [n])[0].failed, range(len(records)))
+        for promise, failed in zip(promises, after, strict=True):
+            caught.append(failed[promise] > before[promise])
+            print("caught" if caught[-1] else "MISSED", promise)
     return all(caught)

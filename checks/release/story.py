@@ -14,7 +14,7 @@ from pathlib import Path
 from . import browsers, clients, faults, operators
 from .clients import Client, now
 from .lab import Lab
-from .record import ADVERTISERS, HEAVY, LIGHT, MINUTE, Recorder
+from .record import ADVERTISERS, BROWSED, HEAVY, LIGHT, MINUTE, Recorder
 
 NEW = Path(sys.executable).with_name("kestrel")
 PATIENCE_S = 150
@@ -195,7 +195,7 @@ class Run:
         for top in 0, 3, 100:
             client.insist("network", "GET", f"/v1/counts?all=true&top={top}&from={self.first}&to={self.last}")
         self.stop_reading.set()
-        for advertiser in LIGHT:
+        for advertiser in BROWSED, *LIGHT:
             path = self.counts(advertiser, self.first).replace("counts", "log")
             client.insist("log", "GET", path, advertiser=advertiser)
         client.insist("verify", "POST", "/v1/audit", {"advertiser": LIGHT[0], "from": self.first, "to": self.last})
