@@ -254,6 +254,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Marks and restores, checked by a model that wrote none of the code (bugs 1380 to 1385)](marks-and-restores-checked.md)
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - [An outside check of 0.6.0](outside-check-of-0.6.0.md)
+- [An outside check of 0.7.0](outside-check-of-0.7.0.md)
 - [An outside check with real power cuts and machines that half work](outside-check-of-half-working-machines.md)
 - [An outside check of quick resizes, surges and kept counts](outside-check-of-resizes-and-surges.md)
 - [An outside check of cheaper reads, partial rounds and spreading by default](outside-check-of-reads-and-rounds.md)
