@@ -17,7 +17,7 @@ Each restart after a power cut first emptied `/dev/shm`. Beside the history chec
 | 17101 | `3b559e66` | 12, 4 | 40,000 | 12,000 and 200,000, for 330 s | 3.8 and 45.7 million | Two partitions spread to 5 | Passed |
 | 17102 | `3b559e66` | 6, 2 | 4,000 | 15,000 and 60,000, `--plain` | 4.8 and 15.2 million | Both spread, to 5 and 6 | Passed |
 | 17103 | `61336f37` | 12, 4 | Not set | 6,000 and 450,000, `--plain`, for 170 s | 1.0 and 30.8 million | **None spread** | Passed |
-| 17104 | `61336f37` | 6, 2 | 4,000 | 10,000 and 20,000, `--bulky`, for 190 s | 1.8 and over 2 million | Both spread to 6, and one was gathered and spread again | Passed |
+| 17104 | `61336f37` | 6, 2 | 4,000 | 10,000 and 20,000, `--bulky`, for 190 s | 1.8 and 2.3 million | Both spread to 6, and one was gathered and spread again | Passed |
 
 | Fault | In the first two runs | In the last two | Longest pause in saving |
 |---|---|---|---|
