@@ -32,6 +32,8 @@ from .surges import Surges
 from .upgrade import Upgrade
 from .verdict import check, report
 
+LEAST_REFERRED = 100
+
 
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
@@ -66,6 +68,7 @@ def _arguments() -> argparse.Namespace:
     add("--machines", action="store_true", help="give each node a disk and links that can fail; needs root")
     add("--spread", action="store_true", help="spread every partition, and change its number of logs during faults")
     add("--surge", type=int, metavar="RATE", help="before each fault, overload a partition with so many events/s")
+    add("--referrals", choices=["always", "busy"], help="when leaders send streams to standbys; some must be sent")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
@@ -99,10 +102,12 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{', '.join(added)}: `kestrel up --recover-metadata` would not know the added nodes")
     if (options.bucket or options.tls or options.machines) and set(options.faults) & set(disasters):
         parser.error("--bucket, --tls and --machines can't be mixed with disasters")
-    if options.url and (options.spread or options.machines):
-        parser.error("--spread and --machines can't be mixed with --url")
+    if options.url and (options.spread or options.machines or options.referrals):
+        parser.error("--spread, --machines and --referrals can't be mixed with --url")
     if options.surge and (options.url or options.spread or options.upgrade_from or options.nodes <= 3):
         parser.error("--surge needs --nodes 4 or more, and can't be mixed with --url, --spread or --upgrade-from")
+    if options.referrals and options.bucket:
+        parser.error("--referrals can't be mixed with --bucket")
     if options.requests < 1:
         parser.error("--requests must be at least 1")
     if options.url and not os.environ.get("KESTREL_TOKEN"):
@@ -125,6 +130,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
         return await run(urls, os.environ["KESTREL_TOKEN"], plan, None)
     python = options.upgrade_from or options.python
     cluster = Local(folder / "cluster", options.port, python, trap, options.bucket, options.machines)
+    tally = cluster.count_referrals(options.referrals) if options.referrals else None
     say(f"starting a cluster in {cluster.folder}")
     try:
         await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
@@ -144,6 +150,10 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
             record.troubles.append(("substance", "no fault met a gateway with several serving processes"))
         if cluster.bucket and not cluster.bucket.reads.total():
             record.troubles.append(("substance", "nothing was read from the bucket"))
+        if tally:
+            say(f"standbys sent {(referred := tally.stat().st_size):,} updates of counts")
+            if referred < LEAST_REFERRED:
+                record.troubles.append(("substance", f"standbys sent only {referred} updates of counts"))
         return record
     finally:
         await cluster.stop()

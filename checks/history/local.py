@@ -129,6 +129,14 @@ class Local:
         """The most serving processes of one node that a fault has met."""
         self._up: Process | None = None
 
+    def count_referrals(self, when: str) -> Path:
+        """Call it before `start`. Returns a file that grows by a byte with each update of counts from a standby."""
+        (tally := self.folder.with_name("referred")).touch()
+        search = [self.env.get("PYTHONPATH", os.environ.get("PYTHONPATH")), str(Path(__file__).with_name("referring"))]
+        self.env |= {"PYTHONPATH": os.pathsep.join(filter(None, search))}
+        self.env |= {"KESTREL_REFERRALS": when, "KESTREL_REFERRED": str(tally)}
+        return tally
+
     @property
     def _kestrel(self) -> list[str]:
         return [self.python, "-m", "kestrel"]

@@ -9,3 +9,4 @@ vars(time)["sleep"] = lambda seconds: select.select([], [], [], seconds)
 
 # Python loads only one file of this name.
 runpy.run_path(str(Path(__file__).parents[3] / "tests/bucket/quick/sitecustomize.py"))
+runpy.run_path(str(Path(__file__).parents[1] / "referring/sitecustomize.py"))
