@@ -48,7 +48,7 @@ Pushing halves the messages, but the leader still renders and sends for each gat
 | Obstacle | Answer |
 |---|---|
 | It folds up to 0.25 s late | It catches up before it answers. It still learns of a commit only with the leader's next message. |
-| It can't tell the age of its counts | The leader's last answer dates the standby's: they are younger by as much as their `as_of` is later. That holds for 2.5 s, and then the process asks the leader again. |
+| It can't tell the age of its counts | The leader's last answer dates the standby's, and after a second the process asks the leader again. At first a later `as_of` counted too, for 2.5 s, which was [bug 1740](bugs/bug-1740-standbys-age-trusts-log-time.md). The figures here are from before that fix. |
 | A slow follower is hidden by the quorum, and nothing moves it | The leader chooses for each standing fetch, by the paces that choose an heir. The process goes back at once if an answer is 0.2 s late. |
 
 Referrals cost freshness, so only a leader that is over 60% busy makes them. **They have not run on separate machines.** The simulator has them for half of its time, and catches a standby's answers that are not dated.

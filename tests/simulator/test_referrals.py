@@ -2,14 +2,15 @@
 
 import asyncio
 from collections import Counter
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.log.pace import Pace
 from kestrel.partition.home import Home
 from kestrel.serving import referrals, rounds
-from kestrel.serving.messages import Update
+from kestrel.serving.messages import Fetched, Update
 from kestrel.serving.render import Watermark
 from kestrel.times import TICK_S
 from tests.simulator.oracle import Broken
@@ -80,10 +81,13 @@ def test_streams_go_back_to_the_leader_if_its_standbys_stop_answering():
 
 
 def test_a_standby_that_stands_still_would_be_caught_if_its_updates_were_not_dated():
-    dated = referrals.Referral.dated
+    take = rounds.Rounds._take_from_standby
 
-    def as_new(self, update, now):
-        return dated(self._replace(began=now - 0.001, taken_at=now, mark=update.watermark), update, now)
+    def as_new(self, channel, asked, referral, reply):
+        if isinstance(reply.outcome, Update):
+            mark = replace(reply.outcome.watermark, age_ms=0)
+            referral = referral._replace(began=rounds.uptime() - 0.001, taken_at=rounds.uptime(), mark=mark)
+        take(self, channel, asked, referral, reply)
 
     async def script(scene, reader, updates):
         others = [name for name in scene.world.names if name != scene.leader.name]
@@ -94,7 +98,7 @@ def test_a_standby_that_stands_still_would_be_caught_if_its_updates_were_not_dat
             await asyncio.sleep(8)
 
     play(script)
-    with patch.object(referrals.Referral, "dated", as_new), pytest.raises(Broken, match="P4"):
+    with patch.object(rounds.Rounds, "_take_from_standby", as_new), pytest.raises(Broken, match="P4"):
         play(script)
 
 
@@ -119,10 +123,17 @@ def test_only_a_busy_leader_refers_and_only_to_a_standby_that_has_room(own, thei
     play(script)
 
 
-@pytest.mark.parametrize(
-    ("as_of", "now", "age_s"), [(1000, 10.5, 0.55), (1400, 10.5, 0.15), (9000, 10.5, None), (4000, 13.1, None)]
-)
-def test_an_update_is_dated_from_the_leaders_unless_that_is_old_or_log_time_has_jumped(as_of, now, age_s):
+@pytest.mark.parametrize("step_ms", [0, 300, 2000, 8000])
+@pytest.mark.parametrize(("gained_ms", "now"), [(0, 10.5), (400, 10.5), (0, 12.4), (2900, 13.1)])
+def test_no_step_of_log_time_makes_a_standbys_update_seem_younger_than_it_is(gained_ms, now, step_ms):
+    """Bug 1740. The leader's answer was 50 ms old at an uptime of 10."""
     referral = referrals.Referral("n0", "n1", Watermark(5, 1000, 0, 0, 50), 10.0, 10.01)
-    dated = referral.dated(Update(Watermark(6, as_of, 0, 0, None), None, {}, [], [], [], [], [], [], False, True), now)
-    assert (dated and now - dated[1] + dated[0].watermark.age_ms / 1000) == pytest.approx(age_s)
+    mark, taken = Watermark(6, 1000 + gained_ms + step_ms, 0, 0, None), []
+    update, taker = Update(mark, None, {}, [], [], [], [], [], [], False, True), Mock(_wary_until={})
+    taker._take_update = lambda channel, asked, *rest: taken.append(rest)
+    with patch.object(rounds, "uptime", lambda: now):
+        rounds.Rounds._take_from_standby(taker, None, None, referral, Fetched(0, update, goes_on=True))
+    for dated, began, goes_on in taken:
+        assert now - began + dated.watermark.age_ms / 1000 >= now - 9.95 - gained_ms / 1000 - 1e-9
+        assert now < 11 or not goes_on
+    assert taken or step_ms or now > 11

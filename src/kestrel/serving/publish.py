@@ -151,7 +151,7 @@ class _Publisher:
         if keys:
             self._senders.pop(session.peer, None)
             self._senders[session.peer] = now
-            while self._senders[oldest := next(iter(self._senders))] < now - 2 * referrals.LONGEST_S:
+            while self._senders[oldest := next(iter(self._senders))] < now - referrals.SENDERS_S:
                 del self._senders[oldest]
 
     def _add(self, asked: _Asked, on_tick: bool = False) -> None:

@@ -1,7 +1,7 @@
 """A busy leader refers standing fetches to a standby, whose loop then pays for the gateways in its place.
 
-Each referral is good for one standing fetch. So every two seconds the leader chooses again, and dates the answers that
-follow: a standby can't tell how old its counts are. See `journal/thin-homes.md`.
+A standby can't tell how old its counts are, so its answers count as no younger than the leader's last. Hence a referral
+is good for only a second, and then the leader answers and chooses again. See `journal/thin-homes.md`.
 """
 
 from __future__ import annotations
@@ -24,8 +24,10 @@ HEARD_S = 0.3
 PATIENCE_S, LAG_S, WARY_S = 0.18, 0.2, 3.0
 """If a standby's answer takes longer than the first, or is so much older than its leader's was, the process takes no
 referral from that leader for the third."""
-LONGEST_S = 2.5
-"""A leader's word dates answers for so long."""
+LONGEST_S = 1.0
+"""A referral ends once its answers count as this old, so that a slow leader can still answer before they are stale."""
+SENDERS_S = 5.0
+"""A process counts for this long after its last standing fetch."""
 
 
 def standbys_with_room(partition: Home) -> list[str]:
@@ -53,17 +55,17 @@ class Referral(NamedTuple):
     """It lies before that snapshot."""
     taken_at: float
 
-    def dated(self, update: Update, now: float) -> tuple[Update, float] | None:
-        """A standby's update as if it were the leader's, and a time to count its age from. None if it can't be dated.
+    def dated(self, update: Update) -> Update | None:
+        """A standby's update with the age of the leader's last, which counts from `began`. None if it is older.
 
-        It is younger than the leader's by as much as its `as_of` is later, unless that has outrun this clock.
+        A later `as_of` earns it nothing: log time may have stepped forward while the standby fell behind.
         """
-        gained_s = (update.watermark.as_of - self.mark.as_of) / 1000
-        began = self.began - (self.mark.age_ms or 0) / 1000 + gained_s
-        if gained_s < 0 or began > now or now > self.taken_at + LONGEST_S:
+        if update.watermark.as_of < self.mark.as_of:
             return None
-        return replace(update, watermark=replace(update.watermark, age_ms=0), by_replica=False), began
+        return replace(update, watermark=replace(update.watermark, age_ms=self.mark.age_ms), by_replica=False)
 
-    def lags(self, began: float, now: float) -> bool:
-        """Takes what `dated` gave."""
-        return now - began > self.taken_at - self.began + (self.mark.age_ms or 0) / 1000 + LAG_S
+    def lags(self, update: Update, now: float) -> bool:
+        return now - self.taken_at > (update.watermark.as_of - self.mark.as_of) / 1000 + LAG_S
+
+    def has_ended(self, now: float) -> bool:
+        return now - self.began + (self.mark.age_ms or 0) / 1000 > LONGEST_S

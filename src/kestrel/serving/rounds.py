@@ -179,7 +179,8 @@ class Rounds:
     def _address(self, channel: Channel, fetch: Fetch, leader: str, stands: bool, now: float) -> _Asked | None:
         """None while there is no connection."""
         network, referral = self._host.network, self._referrals.pop(channel, None)
-        if referral and stands and referral.leader == leader and (session := network.session_with(referral.standby)):
+        referral = referral if referral and stands and not referral.has_ended(uptime()) else None
+        if referral and referral.leader == leader and (session := network.session_with(referral.standby)):
             return _Asked(next(self._numbers), fetch, session, now, uptime(), referral=referral)
         session = network.session_with(leader, bool(fetch.large))
         return _Asked(next(self._numbers), fetch, session, now, uptime()) if session else None
@@ -236,11 +237,12 @@ class Rounds:
     def _take_from_standby(self, channel: Channel, asked: _Asked, referral: Referral, reply: Fetched) -> None:
         """Whatever else a standby says, the leader is asked next."""
         now = uptime()
-        dated = referral.dated(reply.outcome, now) if isinstance(reply.outcome, Update) else None
-        if lags := not dated or referral.lags(dated[1], now):
+        dated = referral.dated(reply.outcome) if isinstance(reply.outcome, Update) else None
+        if lags := not dated or referral.lags(dated, now):
             self._wary_until[referral.leader] = time.monotonic() + referrals.WARY_S
         if dated:
-            self._take_update(channel, asked, *dated, reply.goes_on and not lags)
+            goes_on = reply.goes_on and not (lags or referral.has_ended(now))
+            self._take_update(channel, asked, dated, referral.began, goes_on)
         else:
             self.wake()
 
