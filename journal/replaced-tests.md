@@ -141,3 +141,17 @@ A fourth read the later changes. A row with a decimal comma in `test_rates.py` h
 The simulator's `outdate_disks` puts all three disks back to before the witness, which a takeover must notice. In spread seed 2 they went back to position 51, with a witness of 52 and a commit of 53.
 An `Append` of the killed leader then arrived 1.2 s late at a follower's new run, and gave it 52. So the disks reached the witness, and 53 was lost. That is the stated limit of disks that all go back to the witness or later, and no TCP connection outlives both its ends.
 This fault now loses the messages that are under way. All other faults still deliver them to later runs.
+
+## Standing fetches, referrals and quicker spreading
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `4ea2df4f`: a slow leader's time to hand over | **Eased, on purpose:** 3 s without spreading in place of 4, since its partition is now cramped. The other side is stricter. A new test keeps the 4 s for a partition that is not cramped. |
+| A light log's `need_of` | It no longer checks the bytes. The line that returns them is unchanged. |
+| `154d453a`: the share of updates from a standby | **Looser:** more than the leader's, where it was three times as many. It now counts only updates with windows, and times events in place of cursors, which is stricter. |
+| Bug 1601: moved | **As strict.** The same 150 s, and two slower cases. Its longer time-out is the real one. |
+| `tests/serving/sessions.py`, `feeding.py`, `test_bounds.py` | They only follow the new signatures. |
+
+That model itself replaced the test of a standby's dates for [bug 1740](bugs/bug-1740-standbys-age-trusts-log-time.md). The old one demanded the very ages that were unsafe. Nobody else has checked the new one.

@@ -93,10 +93,10 @@ def test_a_log_whose_credit_is_cut_for_its_backlog_is_spread_unless_its_steps_ar
 
 
 class Story:
-    """A spreader for two partitions on 24 nodes, whose wishes come true at once."""
+    """A spreader for two partitions on many nodes, whose wishes come true at once."""
 
-    def __init__(self, policy=None, level=levels.NEWEST, term=2):
-        self.roster, self.now, self._layouts = roster_of(24), 0.0, [Layout(), Layout()]
+    def __init__(self, policy=None, level=levels.NEWEST, term=2, nodes=24):
+        self.roster, self.now, self._layouts = roster_of(nodes), 0.0, [Layout(), Layout()]
         self._view = SimpleNamespace(level=level, settings=SimpleNamespace(partitions=2), documents={})
         self._view.layout, self._view.tenure = self._layouts.__getitem__, SimpleNamespace(term=term)
         self._spreader = Spreader(self._view, self.roster, policy)
@@ -192,6 +192,13 @@ def test_a_log_that_is_too_much_for_each_of_its_leaders_is_spread_although_they_
 def test_a_slow_leader_gets_time_to_hand_over_before_its_refusals_count(story, slow, logs):
     story.slow, story.refused = slow, {0: MIB}
     assert story.run(3, 0.5, 0.3) == [logs, 1] and story.run(1, 0.5, 0.3) == [5, 1]
+
+
+@pytest.mark.parametrize(("slow", "is_spread"), [({"n0"}, False), ({"n9"}, True)])
+def test_a_slow_leader_gets_twice_that_time_unless_its_partition_is_cramped(slow, is_spread):
+    (story := Story(nodes=12)).run(60, 0.3, 0.3)
+    story.slow, story.refused = slow, {0: 2 * MIB}
+    assert (story.run(4, 0.5, 0.3)[0] > 1) == is_spread and story.run(4, 0.5, 0.3)[0] > 1
 
 
 def test_slow_nodes_have_no_room(story):
