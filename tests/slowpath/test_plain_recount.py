@@ -134,18 +134,20 @@ def test_one_amended_window_among_many_is_always_sampled(tmp_path: Path, monkeyp
     assert all(audit(world).different == 1 for _ in range(5))
 
 
-def test_an_audit_takes_few_samples_of_large_windows(tmp_path: Path, monkeypatch) -> None:
+def test_a_large_amended_window_takes_no_other_kinds_sample(tmp_path: Path, monkeypatch, planted) -> None:
+    """Bug 1770. Every window is far larger than a sample, and the cap decided none of the amended one's events."""
+    monkeypatch.setattr(_native, "Ranks", planted.Ranks)
     monkeypatch.setattr(sampling, "SAMPLE_EVENTS", 1)
-    monkeypatch.setattr(sampling, "EVENTS_FOR_A_SAMPLE", 1)
-    world = World(tmp_path, rules=Rules(max_clicks_per_user=1), now=OLD)
-    for minute in range(OLD, OLD + 10):
-        world.send(*(event(f"{minute}-{n}", minute, "click", user="u") for n in range(500)))
-        world.wait(1)
+    world = World(tmp_path, rules=Rules(max_clicks_per_user=2), now=OLD)
+    world.send(*(event(f"i{n}", OLD) for n in range(500)))
+    world.wait(1)
+    world.send(*(event(f"k{n}", OLD + 1, "click", user="u") for n in range(500)))
     world.wait(5)
     world.settle()
-    assert (first := audit(world)).sampled == 500
-    evidence = Evidence.of(world.timeline, None, OLD, OLD + 10)
-    assert sum(compare(world.store, evidence, first.covered).sampled for _ in range(10)) <= 500
-    world.send(event("late", OLD + 4))
+    world.send(event("late", OLD))
     world.settle()
-    assert compare(world.store, Evidence.of(world.timeline, None, OLD, OLD + 10), first.covered).sampled == 501
+    timeline, files = world.timeline, world.files("archive", "block")
+    scope = world.store, timeline.settings, files, "a", OLD, OLD + 2, timeline.epoch_of(OLD), timeline.archived
+    for _ in range(5):
+        assert recount_billable(*scope, [OLD]) == {OLD: {"c": Usage(501, 2)}}
+        assert audit(world).different == 1

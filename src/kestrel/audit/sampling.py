@@ -35,8 +35,7 @@ WINDOW_EVENTS = 250_000
 SCANNED_RECORDS = 500_000
 """A sample spans no more minutes than hold this many records of all advertisers, or else one."""
 
-_FEW = 8
-_LARGE = "large"
+
 _LONGER = {r"\b": r"\u0008", r"\t": r"\u0009", r"\n": r"\u000a", r"\f": r"\u000c", r"\r": r"\u000d"}
 
 Coverage = frozenset[tuple[int, str]]
@@ -99,29 +98,22 @@ def checked_recount(
 def _choose(
     store: FileStore, files: Sequence[FileRef], counts: Series, whole: Sample, epoch: Epoch, covered: Coverage
 ) -> dict[str, Sample]:
-    """Samples by their kind.
-
-    A large one takes seconds. So after the first, they are as much rarer as they are larger, but for the first
-    amended one.
-    """
+    """Samples by their kind."""
     widest, events = _widest(files), int(counts.values.sum())
-    if events <= _FEW * SAMPLE_EVENTS and whole.end - whole.start <= widest:
+    if events <= 8 * SAMPLE_EVENTS and whole.end - whole.start <= widest:
         return {"all": whole}
     seeds = {
-        "amended": _amended(store, files, whole, epoch),
-        "invalid clicks": _any_window(counts, counts.values[-1].nonzero()[0]),  # The cap may have decided these.
         "any": _any_window(counts, range(len(counts))),
+        "invalid clicks": _any_window(counts, counts.values[-1].nonzero()[0]),  # The cap may have decided these.
+        "amended": _amended(store, files, whole, epoch),
     }
-    chosen, has_large = dict[str, Sample](), (epoch.number, _LARGE) in covered
-    for kind, windows in seeds.items():
-        is_new = (epoch.number, kind) not in covered
-        for window in windows if is_new or random.random() < events / EVENTS_FOR_A_SAMPLE else ():
-            for sample, size in _around(counts, whole, *window, widest // 2):
-                if size <= _FEW * SAMPLE_EVENTS:
-                    chosen[kind] = sample
-                elif not has_large or (is_new and kind == "amended") or random.random() < SAMPLE_EVENTS / size:
-                    chosen[kind], chosen[_LARGE], has_large = sample, sample, True
-    return chosen
+    return {
+        kind: sample
+        for kind, windows in seeds.items()
+        if (epoch.number, kind) not in covered or random.random() < events / EVENTS_FOR_A_SAMPLE
+        for window in windows
+        for sample in _around(counts, whole, *window, widest // 2)
+    }
 
 
 def _joined(wholes: Sequence[Sample], counts: Series) -> list[Sample]:
@@ -195,17 +187,13 @@ def _amended(store: FileStore, files: Sequence[FileRef], whole: Sample, epoch: E
             return
 
 
-def _around(counts: Series, whole: Sample, advertiser: str, minute: int, reach: int) -> Iterator[tuple[Sample, int]]:
-    """A sample and its number of events. It narrows to fewer minutes, and then to a campaign, until it is small.
-
-    One advertiser lies in few row groups.
-    """
+def _around(counts: Series, whole: Sample, advertiser: str, minute: int, reach: int) -> Iterator[Sample]:
+    """Narrows to fewer minutes, and then to a campaign, until it is small. One advertiser lies in few row groups."""
     for each in (reach >> shift for shift in range(reach.bit_length() + 1)):
         sample = Sample(max(whole.start, minute - each), min(whole.end, minute + each + 1), advertiser)
         counts = counts.take(_rows(counts, sample))
-        if (size := int(counts.values.sum())) <= SAMPLE_EVENTS:
-            yield sample, size
+        if counts.values.sum() <= SAMPLE_EVENTS:
+            yield sample
             return
-    if small := ((sizes := counts.values.sum(axis=0)) <= WINDOW_EVENTS).nonzero()[0].tolist():
-        row = random.choice(small)
-        yield Sample(minute, minute + 1, *split_key(counts.keys[counts.key[row]])), int(sizes[row])
+    if small := counts.key[counts.values.sum(axis=0) <= WINDOW_EVENTS].tolist():
+        yield Sample(minute, minute + 1, *split_key(counts.keys[random.choice(small)]))
