@@ -64,6 +64,15 @@ def test_two_fit_nodes_share_the_lead_while_the_third_is_on_probation():
     assert ranks(standings, 0)["m1-0"] >= 2 and ranks(standings, 2) == {"m2-0": 6}
 
 
+@pytest.mark.parametrize(("planned_leader", "moves"), [(Condition.SUSPECT, []), (Condition.FIT, [1])])
+def test_a_stand_in_holds_up_balancing_only_while_its_planned_leader_is_slow(planned_leader, moves):
+    """Bug 1762. It may keep the log for a minute, and on shared machines there is nearly always one."""
+    hosts, trio = changed(cluster(6), "m3-0", condition=planned_leader), ("m0-0", "m1-0", "m2-0")
+    relieved = carried_out(Plan(0, ("m4-0", "m3-0", "m5-0")))._replace(plan=Plan(0, ("m3-0", "m4-0", "m5-0")))
+    crowded = [carried_out(Plan(number, trio))._replace(rested=number == 1) for number in (1, 2, 3)]
+    assert [plan.partition for plan in next_plans(hosts, [relieved._replace(relieved_s=30), *crowded])] == moves
+
+
 def test_too_few_machines_get_no_plans():
     assert first_plans(cluster(2, nodes_each=8), [], range(6)) == []
 

@@ -45,7 +45,10 @@ def test_stripes_get_leaders_of_their_own_on_disjoint_trios_across_zones(seed):
     hosts = cluster(3 * rng.randint(1, 8), nodes := rng.randint(1, 3), zones := rng.choice([1, 3]))
     standings, zone_of = spread(hosts, count := rng.randint(2, min(16, len(hosts)))), {h.name: h.zone for h in hosts}
     assert len(leaders(standings)) == count and are_disjoint(standings)
-    assert nodes == 1 or len(trios(standings)) <= (count + 1) // 2
+    if nodes == 1:  # Each replica has a node of its own, while there are enough.
+        assert len(trios(standings)) == min(count, len(hosts) // 3)
+    else:
+        assert len(trios(standings)) <= (count + 1) // 2
     assert all(len({zone_of[name] for name in each.plan.nodes}) == zones for each in settle(hosts, standings))
 
 
@@ -74,7 +77,7 @@ def test_homes_keep_leaders_of_their_own_although_their_stripes_take_the_events(
     assert len(homes) == 6 and not homes & leaders(settle(hosts, standings)).keys()
 
 
-@pytest.mark.parametrize(("handicap", "stays"), [(1.1, True), (1.3, False)])
+@pytest.mark.parametrize(("handicap", "stays"), [(1.2, True), (1.3, False)])
 def test_a_busy_stripe_changes_its_leader_only_for_a_much_faster_machine(handicap, stays):
     standings = spread(hosts := cluster(12, 2), 4)
     leader = standings[-1].plan.nodes[0]

@@ -39,7 +39,7 @@ MOST_SLOWDOWN = 1.15
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
 RELIEF_S = 60.0
-"""For so long the plan ignores a stand-in for a slow leader, so that nothing else moves and the log can go back."""
+"""For so long the plan ignores a stand-in for a slow leader, so that no replica moves and the log can go back."""
 REPAIRS_AT_ONCE = 8
 NEW_TRIO_TOLL = 0.5
 """A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
@@ -388,8 +388,13 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     if changed or not balance or any(host.condition > Condition.SUSPECT and not host.retired for host in voting):
         return list(changed.values())
 
+    def is_under_way(standing: Standing) -> bool:
+        """A stand-in may keep its log for a minute, also after the planned leader has recovered."""
+        has_settled = standing.relieved_s is not None and layout.all_are(standing.plan.nodes[:1], Condition.FIT)
+        return standing.promoting or (standing.moving and not has_settled)
+
     at_once = 1 + len(standings) // _PARTITIONS_FOR_EACH_MOVE
-    for _ in range(at_once - sum(standing.moving for standing in standings)):
+    for _ in range(at_once - sum(map(is_under_way, standings))):
         movable = [s for s in standings if s.is_movable and s.plan.partition not in changed]
         if not (move := _best_move(layout, movable)):
             break

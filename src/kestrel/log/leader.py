@@ -220,9 +220,10 @@ class Leader:
             elif self.fenced_since is not None and now.monotonic - self.fenced_since > timing.STALL:
                 self._ask(Probe(), now)
         replica.pacing.compare({node: peer.pace for node, peer in up.items() if peer.pace}, now.monotonic)
+        usual = up.get(self._stands_in_for)
         if self._stands_in_for != replica.plan.nodes[0]:
             self._stands_in_for = ""
-        elif not ((usual := up.get(self._stands_in_for)) and usual.pace and replica.pacing.would_return_to(usual.pace)):
+        elif not (usual and usual.pace and replica.pacing.would_return_to(usual.pace, bool(replica.route.relieved))):
             self._seen_slow_at = now.monotonic
         if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
             self._hand_over(voting, current, now)

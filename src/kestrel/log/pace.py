@@ -72,7 +72,7 @@ class Pacing:
         self._excesses: dict[str, float] = {}
         """While it leads: how much more than each follower it has lately lost."""
         self.hand_back_s = HAND_BACK
-        self._handed_back_at = self._compared_at = self._trial_counts_until = -math.inf
+        self.gave_up_at = self._handed_back_at = self._compared_at = self._trial_counts_until = -math.inf
 
     def measure(self, recent: Pace, lasting: Pace, cost: float, now: float, leads_others: bool = False) -> None:
         """`lasting` leaves out a single hiccup. `cost` is the share of a loop that leading adds to following."""
@@ -111,13 +111,14 @@ class Pacing:
         ]
         return sorted(able, key=lambda node: offers[node].strain)
 
-    def would_return_to(self, offer: Pace) -> bool:
+    def would_return_to(self, offer: Pace, may_be_adopted: bool) -> bool:
         """Whether a stand-in should give the log back, if the slow replica stays like this.
 
-        A machine loses less without its log, so that is a risk. It is worth it only to a node that leads other logs.
-        A replica that has failed its trial states at least `MILD_LOST`.
+        A machine loses less without its log, so that is a risk. It is worth it only to a node that leads other logs,
+        or that the plan will never name. A replica that has failed its trial states at least `MILD_LOST`.
         """
-        return self._leads_others and offer.lost < min(self._recent.lost + LASTING_EXCESS, MILD_LOST)
+        is_worthwhile = self._leads_others or not may_be_adopted
+        return is_worthwhile and offer.lost < min(self._recent.lost + LASTING_EXCESS, MILD_LOST)
 
     def stand_in(self, now: float) -> None:
         self.hand_back_s = LONGER_WAIT * self.hand_back_s if now < self._handed_back_at + RELAPSE_S else HAND_BACK
@@ -126,6 +127,7 @@ class Pacing:
         self._handed_back_at = now
 
     def gave_up(self, led_s: float, now: float) -> None:
+        self.gave_up_at = now
         trial_s = RELAPSE_S if self._lasting.lost < MILD_LOST else ON_TRIAL_S
         if led_s < trial_s and not self.failed_trial(now):
             is_relapse = now < self._trial_counts_until + LONGEST_REMEMBERED_S

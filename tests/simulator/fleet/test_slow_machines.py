@@ -7,8 +7,12 @@ from functools import partial
 
 import pytest
 
+from kestrel import levels
+from kestrel.cluster.records import Cluster
 from kestrel.control.coordinator import REST_S
 from kestrel.control.placement import RELIEF_S
+from kestrel.control.slowness import HOLD_S
+from kestrel.log.pace import RELAPSE_S
 from kestrel.log.timing import HAND_BACK
 from tests.simulator.fleet.run import simulate
 from tests.simulator.fleet.traffic import Traffic
@@ -87,6 +91,42 @@ def test_a_stand_in_that_leads_nothing_else_keeps_the_log():
                 await asyncio.sleep(2)
             await asyncio.sleep(HAND_BACK + 5)
             assert terms(world) == before + 1
+
+    simulate(0, story)
+
+
+def test_during_an_upgrade_a_stand_in_keeps_no_log_against_the_plan(monkeypatch):
+    """Bug 1760. The route can't say why it leads, so the coordinator never adopts it if the others are on probation."""
+
+    async def story(world):
+        async with loaded(world):
+            planned, *followers = world.plans[0].nodes
+            roster = world.processes[(await world.status()).coordinator].node.control.coordinator.roster
+            for name in followers:
+                roster.records[name].suspect_until = time.monotonic() + 60
+            with slowed(world, planned):
+                await asyncio.sleep(2)
+                assert world.routes[0].leader != planned
+            await asyncio.sleep(HAND_BACK + 3)
+            assert world.routes[0].leader == world.plans[0].nodes[0]
+
+    monkeypatch.setattr(Cluster, "at_newest_level", lambda cluster: cluster.at_level(levels.PREVIOUS))
+    simulate(0, story)
+
+
+def test_status_names_a_machine_that_has_handed_over_although_most_others_lose_as_much():
+    """Bug 1761."""
+
+    async def story(world):
+        async with loaded(world, machines=5):
+            await asyncio.sleep(RELAPSE_S)
+            slow, _, well = world.plans[0].nodes
+            with slowed(world, *sorted(world.processes.keys() - {well})):
+                await asyncio.sleep(3)
+                found = {problem.subject: problem.what for problem in (await world.status()).problems}
+                assert f"partition 0 is now led by {well}" in found[f"node {slow}"]
+            await asyncio.sleep(HOLD_S + 2)
+            assert not (await world.status()).problems
 
     simulate(0, story)
 
