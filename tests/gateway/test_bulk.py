@@ -19,6 +19,7 @@ from kestrel.ingest.window import Window
 from tests.gateway.harness import eventually, request
 from tests.gateway.stage import Stage, event, ndjson
 from tests.launch.certificates import make_certificates
+from tests.net.test_encryption import break_writing
 
 
 def body(name, events=300):
@@ -186,3 +187,13 @@ def test_under_tls_a_sender_is_turned_away_once_refused_bodies_have_cost_too_muc
     is_tls = request.node.callspec.params["stage"] == "tls"
     assert [answer.headers.get("connection") == "close" for answer in answers] == [False] * 4 + [is_tls]
     assert [len(answer.json.get("refused", ())) for answer in answers] == [40, 12, 12, 12, 12]
+
+
+@pytest.mark.parametrize("stage", ["tls"], indirect=True)
+def test_a_connection_whose_answers_can_no_longer_be_encrypted_ends(stage):
+    """Bug 1750."""
+    client = stage.connect()
+    assert client.send(post("first", 1)).read().status == 200
+    [served] = stage.server.connections
+    stage.web.do(lambda: break_writing(served.tls))
+    assert client.send(post("second", 1)).is_ended()

@@ -1,16 +1,22 @@
 """Peers' TLS, also against the event loop's own layer, which the previous release uses."""
 
 import asyncio
+import contextlib
+import gc
 import random
 import ssl
+import weakref
 from types import SimpleNamespace
 
 import pytest
 
 from kestrel.bench import tls as certificates
+from kestrel.cluster.config import TlsFiles
 from kestrel.errors import Unconfirmed, Unreachable
 from kestrel.http import tls
 from kestrel.net import connection
+from kestrel.net.certificates import Certificates
+from tests.launch.certificates import issue, issue_at, make_certificates
 from tests.net.test_rpc import Echo, start  # noqa: F401
 from tests.storage.waiting import until
 
@@ -100,3 +106,48 @@ async def test_tls_on_one_side_only_is_refused(start, contexts, monkeypatch, cal
     with pytest.raises(Unreachable):
         await a.call("b", Echo(), Echo, 30)
     await until(lambda: a.counters.connections == b.counters.connections == 0)
+
+
+def break_writing(session):
+    """As when OpenSSL gets no memory for a record: all later writes fail, and no alert tells the other side."""
+    with contextlib.suppress(ssl.SSLError):
+        session._tls.unwrap()
+    session.seal(b""), session._outgoing.read()
+
+
+@pytest.mark.parametrize("lacking", ["OpenSSL", "Python"])
+async def test_a_write_that_finds_no_memory_ends_the_connection(start, contexts, monkeypatch, lacking):  # noqa: F811
+    """Bug 1750."""
+
+    def encrypt(session, content, usual=tls.Session.encrypt):
+        if len(content) > 100_000:
+            raise MemoryError
+        return usual(session, content)
+
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    await a.call("b", Echo(), Echo, 30)
+    if lacking == "OpenSSL":
+        break_writing(a.session_with("b").encryption._session)
+    else:
+        monkeypatch.setattr(tls.Session, "encrypt", encrypt)
+    with pytest.raises(Unconfirmed, match="disconnected"):
+        await a.call("b", Echo(bytes(200_000)), Echo, 10)
+    assert await a.call("b", Echo(b"again"), Echo, 30) == Echo(b"again")
+
+
+async def test_an_expired_peer_is_refused_until_it_has_renewed(start, tmp_path, monkeypatch):  # noqa: F811
+    files, dialled, make = TlsFiles(**make_certificates(tmp_path)), [], connection.Dialled.__init__
+    monkeypatch.setattr(connection.Dialled, "__init__", lambda *on: dialled.append(weakref.ref(on[0])) or make(*on))
+    monkeypatch.setattr("kestrel.net.link.BACK_OFF_S", 0)
+    issue_at(tmp_path, -10)
+    a, _ = await start("a", tls=files), await start("b", tls=(own := Certificates(files, "127.0.0.1")))
+    gc.disable()
+    try:
+        with pytest.raises(Unreachable, match="expired"):
+            await a.call("b", Echo(), Echo, 30)
+        await until(lambda: dialled[0]() is None)
+    finally:
+        gc.enable()
+    issue(tmp_path)
+    own.reload()
+    assert await a.call("b", Echo(b"renewed"), Echo, 30) == Echo(b"renewed")

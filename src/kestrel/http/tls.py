@@ -87,8 +87,7 @@ class Session(_sockets.Records):
                 count: int = self._tls.read(_CONTENT_BYTES, content[size:])  # type: ignore[assignment]
                 size += count
                 if not count:
-                    self.is_over = True
-                    self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
+                    self._end_input()
         except ssl.SSLWantReadError:
             pass
         finally:
@@ -105,13 +104,24 @@ class Session(_sockets.Records):
         try:
             while (count := self._tls.write(content)) < len(content):
                 content = memoryview(content)[count:]
-        except ssl.SSLError:  # The session has ended or failed, and whoever reads it closes the socket.
-            pass
+        except ssl.SSLError:
+            if content and not self.is_over:  # It has failed for good, perhaps for lack of memory.
+                self._end_input()
         finally:
             records = self._outgoing.read()
         if self._unsent:
             records, self._unsent = self._unsent + records, b""
         return records
+
+    def _end_input(self) -> None:
+        """The session's end now reads as the socket's, so whoever reads that closes it."""
+        self.is_over = True
+        with contextlib.suppress(OSError):
+            borrowed = socket.socket(fileno=self.descriptor)  # A transport's own has no `shutdown`.
+            try:
+                borrowed.shutdown(socket.SHUT_RD)
+            finally:
+                borrowed.detach()
 
     def end(self) -> None:
         """Sends the closing alert, or the one that says why the handshake failed. Later input is dropped."""

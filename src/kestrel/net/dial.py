@@ -26,7 +26,10 @@ async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) ->
             connection.abort()
     if not connection.usable:
         if connection.tls_error:
-            raise connection.tls_error
+            try:
+                raise connection.tls_error
+            finally:
+                connection.tls_error = None  # Its traceback would keep the connection in a cycle.
         unexplained = "no handshake; it is stalled, or differs in its name, cluster secret or TLS setting"
         raise Unreachable(connection.refusal or unexplained)
 

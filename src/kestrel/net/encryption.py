@@ -46,10 +46,13 @@ class Encryption:
 
     def write(self, *pieces: bytes) -> None:
         encrypt, transport = self._session.encrypt, self._transport
-        for piece in pieces:
-            if len(piece) <= _SEALED_BYTES:
-                transport.write(encrypt(piece))
-                continue
-            for start in range(0, len(piece), _SEALED_BYTES):
-                if not transport.is_closing():
-                    transport.write(encrypt(memoryview(piece)[start : start + _SEALED_BYTES]))
+        try:
+            for piece in pieces:
+                if len(piece) <= _SEALED_BYTES:
+                    transport.write(encrypt(piece))
+                    continue
+                for start in range(0, len(piece), _SEALED_BYTES):
+                    if not transport.is_closing():
+                        transport.write(encrypt(memoryview(piece)[start : start + _SEALED_BYTES]))
+        except MemoryError:  # The peer would take the next frames for the rest of this one.
+            transport.abort()

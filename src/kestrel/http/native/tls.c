@@ -51,13 +51,15 @@ void prefetch_session(const Records *tls) {
     for (size_t at = 0; at < SESSION_BYTES; at += 64) prefetch_at(tls->ssl, at);
 }
 
+/* The session's end now reads as the socket's, so whoever reads that closes it. */
+static void end_input(Records *tls) { tls->is_over = true, shutdown(tls->descriptor, SHUT_RD); }
+
 ssize_t open_records(Records *tls, Slice received, uint8_t content[CONTENT_BYTES]) {
     int size = 0, error = 0;
     for (tls->received = received; tls->received.size && !tls->is_over && !error;) {
         int count = SSL_read(tls->ssl, content + size, CONTENT_BYTES - size);
         if (count > 0) size += count;
-        else if ((error = SSL_get_error(tls->ssl, count)) == ZERO_RETURN) /* The alert now reads as the socket's end. */
-            tls->is_over = true, shutdown(tls->descriptor, SHUT_RD);
+        else if ((error = SSL_get_error(tls->ssl, count)) == ZERO_RETURN) end_input(tls);
     }
     bool is_sound = error == ZERO_RETURN || !error || (error == WANT_READ && !tls->received.size);
     tls->received.size = 0;
@@ -69,8 +71,10 @@ ssize_t open_records(Records *tls, Slice received, uint8_t content[CONTENT_BYTES
 bool seal_records(Records *tls, Slice content) {
     if (!buffer_reserve(&tls->unsent, content.size + content.size / 4 + 256)) return false;
     for (int count = 0; content.size; take_bytes(&content, count))
-        if ((count = SSL_write(tls->ssl, content.at, (int)Py_MIN(content.size, INT_MAX))) <= 0)
-            return ERR_clear_error(), true; /* The session has ended or failed, and whoever reads it closes the socket. */
+        if ((count = SSL_write(tls->ssl, content.at, (int)Py_MIN(content.size, INT_MAX))) <= 0) {
+            if (!tls->is_over) end_input(tls); /* It has failed for good, perhaps for lack of memory. */
+            return ERR_clear_error(), true;
+        }
     return true;
 }
 
