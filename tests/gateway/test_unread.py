@@ -7,10 +7,10 @@ from unittest.mock import patch
 import pytest
 
 from kestrel import limits
-from kestrel.http import connection
+from kestrel.http import connection, unread
 from kestrel.ingest import bulk
 from tests.gateway import test_bulk
-from tests.gateway.harness import eventually, request
+from tests.gateway.harness import ADMIN, TOKENS, eventually, request
 from tests.gateway.test_bulk import body, post, shut_window
 
 SHORT, LONG = 40, 300
@@ -82,3 +82,22 @@ def test_a_sender_that_has_set_a_deadline_is_never_left_unread(stage):
     with shut_window():
         assert [client.send(hurried).read().status for _ in range(3)] == [429] * 3
     assert not unread_ones(stage)
+
+
+def test_a_lack_of_memory_ends_only_that_connection(stage):
+    """Bug 1751. An error in the loop's callback would end the node."""
+    failing, staying = refused_client(stage), refused_client(stage)
+    with patch.object(unread, "peek", side_effect=MemoryError):
+        assert failing.send(post("failed", LONG)[:1000]).is_ended()
+    assert staying.send(post("stayed", LONG)).read().json["saved"] == LONG
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_an_unread_body_does_not_outlast_its_token(stage, is_waiting):
+    client, sent = refused_client(stage), post("revoked", LONG)
+    with shut_window(), patch.object(bulk, "REFUSE_AFTER_S", 60):
+        client.send(sent[: 1000 * is_waiting])
+        eventually(lambda: unread_ones(stage)[0].waiting == is_waiting)
+        stage.api.revoked = lambda: {TOKENS.read(ADMIN).id}
+        stage.web.do(stage.server.enforce_revocations)
+    assert client.send(sent[1000 * is_waiting :]).read().status == 401 and not stage.written[2]

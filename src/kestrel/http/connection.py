@@ -212,6 +212,9 @@ class Connection(Input):
             self.advise(leave=True)
 
     def on_unread_input(self, has_ended: bool) -> None:
+        self._try(self._look_at_unread, has_ended)
+
+    def _look_at_unread(self, has_ended: bool) -> None:
         """Only a long body behind the usual head stays unread. For any other input, it goes back to the parser."""
         if self._template is not None and not has_ended:
             if not (data := unread.peek(self, sum(map(len, self._template)) + _LENGTH_DIGITS)):
@@ -223,7 +226,6 @@ class Connection(Input):
                 cast(Direct, head.endpoint.direct).admit(self._upload)
                 return
         self._batch = None
-        self.settle()
 
     def _decide_unread(self, size: int, refusal: KestrelError | None) -> None:
         if refusal is None:
