@@ -56,9 +56,9 @@ def test_an_operators_ban_is_kept(tmp_path, monkeypatch):
         assert huge_pages.are_allowed() is is_allowed
 
 
-async def test_a_busy_node_gives_memory_back_only_after_it_has_grown(monkeypatch):
-    periods = iter([(True, 100), (True, 105), (True, 150), (True, 150), (True, 90), (True, 110), (False, 110)])
-    state, released = {"cpu_s": 0.0, "size": 100}, []
+async def sizes_at_releases(monkeypatch, periods):
+    """Each period says whether the node was busy, and its size at the end."""
+    state, released, periods = {"cpu_s": 0.0, "size": 100}, [], iter(periods)
 
     async def pass_period(seconds):
         if (period := next(periods, None)) is None:
@@ -71,4 +71,14 @@ async def test_a_busy_node_gives_memory_back_only_after_it_has_grown(monkeypatch
         patch.setattr(memory, "heap_bytes", lambda pid: state["size"])
         patch.setattr(memory, "release_freed_memory", lambda: released.append(state["size"]))
         await memory.release_now_and_then()
-    assert released == [150, 110, 110]
+    return released
+
+
+async def test_a_busy_node_gives_memory_back_after_it_has_grown(monkeypatch):
+    periods = [(True, 100), (True, 105), (True, 150), (True, 150), (True, 90), (True, 110), (False, 110)]
+    assert await sizes_at_releases(monkeypatch, periods) == [150, 110, 110]
+
+
+async def test_a_busy_node_gives_back_a_burst_that_was_still_in_use_at_the_first_try(monkeypatch):
+    """Bug 1752."""
+    assert await sizes_at_releases(monkeypatch, [(True, 400)] * 11) == [400, 400]

@@ -14,7 +14,7 @@ KEPT_BYTES = 512 * 1024 * 1024
 BUFFER_BYTES = 32 * 1024 * 1024
 """A node maps a larger buffer by itself. glibc allows no higher threshold."""
 RELEASE_EVERY_S = 30.0
-_STEADY_GROWTH = 9 / 8
+_STEADY_GROWTH, _STEADY_PERIODS = 9 / 8, 10
 _BUSY = 0.15
 """Of a core."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
@@ -60,13 +60,15 @@ def volunteer_for_oom_killer(score: int) -> None:
 async def release_now_and_then() -> None:
     """For a node, whose rebuilds, recounts and bursts leave gaps in its heap that no threshold reaches.
 
-    Under a steady load it would only fault the same gaps in again, and lose the huge pages around them.
+    Under a steady load it would only fault the same gaps in again, and lose the huge pages around them. So then it
+    does that seldom. Its size alone can't tell: that stays the same when a burst ends.
     """
-    least = heap_bytes(os.getpid())
+    least, periods = heap_bytes(os.getpid()), 0
     while True:
         used_s = time.process_time()
         await asyncio.sleep(RELEASE_EVERY_S)
-        least = min(least, size := heap_bytes(os.getpid()))
-        if size > _STEADY_GROWTH * least or time.process_time() < used_s + _BUSY * RELEASE_EVERY_S:
+        least, periods = min(least, size := heap_bytes(os.getpid())), periods + 1
+        is_calm = time.process_time() < used_s + _BUSY * RELEASE_EVERY_S
+        if is_calm or size > _STEADY_GROWTH * least or periods >= _STEADY_PERIODS:
             await asyncio.to_thread(release_freed_memory)
-            least = size
+            least, periods = size, 0
