@@ -1,6 +1,6 @@
 # In a flood of connections, an admitted request can outlast its client
 
-- **Status:** fixed. It cost time, and lost nothing: the client sent again, and the events counted once.
+- **Status:** fixed for a gateway with other senders, and [open for a flood alone](#what-is-left). It costs time, and loses nothing: the client sends again, and the events count once.
 - **Found by** the history check, with seed 11205, as "requests got no answer". A model that wrote none of the code traced it. [Bug 113](bug-113-late-refusals.md) had suspected this cause.
 - **Test:** `test_each_request_of_a_flood_is_answered_or_refused_within_a_second` in `tests/gateway/test_newcomers.py`, and the last in `test_slow_commits.py`, on a virtual clock.
 
@@ -43,3 +43,10 @@ Its gateway knows what other senders' turns took, and in two of three cases savi
 The two clients sent very different numbers of requests, so that pair is weak evidence.
 
 The changes of leader in floods of events were not traced.
+
+## What is left
+
+A second reader gave the old test the new signal, and changed nothing else. It still fails, so it is back in `tests/known_bugs`. Over 8 s, 33 of 69 admitted requests took over a second, and up to 1.55 s.
+They were not only the first ones. While saving is known to be slow nobody gets in, so after half a second nothing is known, and the next ones get in whatever they have waited. That happened five more times.
+
+A longer memory would make those rarer, and would lock a heavy client out for as much longer after one slow turn. That is [bug 111](bug-111-timeout-storm.md)'s harm, which is the greater, so it was not tried.
