@@ -135,9 +135,10 @@ class _Group:
         """Until its last stream has closed."""
         tasks: list[asyncio.Task[None]] = []
         try:
-            names = await self._rank()
-            if self._start != LAST_HOUR:
-                check_size(sum(map(len, names)), max(1, now_ms() // MINUTE_MS - self._start))
+            if await self._minutes_back(allowed := limits.WINDOWS_IN_ANSWER + 60) > allowed:
+                raise too_far_back(limits.WINDOWS_IN_ANSWER)
+            listed = sum(map(len, names := await self._rank()))
+            check_size(listed, await self._minutes_back(limits.NETWORK_ROWS // max(1, listed)))
             self._parts = [_Part(number, each) for number, each in enumerate(names)]
             tasks = [*map(self._host.spawn, (*map(self._follow, self._parts), self._review_top()))]
             while self.streams:
@@ -156,6 +157,15 @@ class _Group:
     def fail(self, error: KestrelError) -> None:
         for stream in self.streams:
             stream.fail(error)
+
+    async def _minutes_back(self, allowed: int) -> int:
+        """How far back the streams begin. This machine's clock may be wrong, so only log time can make it too far."""
+        present = now_ms() // MINUTE_MS
+        if self._start != LAST_HOUR and present - self._start > allowed:
+            follow = FollowTotals(present, (), 0, 0, True, False, partition=0)
+            totals, _ = await source.ask(self._host, follow, Totals, 0, Totals.dated_by)
+            present = totals.watermark.time // MINUTE_MS
+        return 1 if self._start == LAST_HOUR else max(1, present - self._start)
 
     # The top
 
@@ -355,8 +365,6 @@ class NetworkStreams:
     def add(self, stream: NetworkStream, top: int) -> None:
         if stream.closed:
             return
-        if stream.start != LAST_HOUR and now_ms() // MINUTE_MS - stream.start > limits.WINDOWS_IN_ANSWER + 60:
-            return stream.fail(too_far_back(limits.WINDOWS_IN_ANSWER))
         if (group := self._groups.get(key := (stream.start, top))) is None or not group.streams:
             self._groups = {key: each for key, each in self._groups.items() if each.streams}
             if len(self._groups) >= GROUPS:
