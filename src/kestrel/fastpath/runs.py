@@ -19,7 +19,7 @@ Fetch = Callable[[Iterable[FileRef], float], Awaitable[None]]
 PATIENCE_S = 1.0
 REFOLDED_IDS_PER_S = 5_000_000
 SPREAD_S, SPREAD_BYTES_PER_S = 36.0, 2 << 20
-"""A working fold's fetch of a run may slow to this pace, but ends within that time. All runs come at a closing."""
+"""A working fold's fetch of the newest run may slow to this pace, but ends within that time. All runs come at a closing."""
 
 
 def read_runs_now(lookup: Lookup) -> None:
@@ -54,13 +54,14 @@ async def keep_up(
     fetch: Fetch,
     store: FileStore,
     fold: Fold,
-    runs: Iterable[RunRef],
+    runs: Sequence[RunRef],
     replicas: Sequence[str],
     using_ids: asyncio.Lock | None = None,
 ) -> None:
     """The fold must have passed all of `runs`. Until it gets one, it keeps that run's ids in memory."""
     for ref in [ref for ref in runs if fold.ids.lacks(ref.since, ref.file.end)]:
-        await fetch_runs(fetch, store, [ref], replicas, min(SPREAD_S, ref.file.size / SPREAD_BYTES_PER_S))
+        spread_s = min(SPREAD_S, ref.file.size / SPREAD_BYTES_PER_S) if ref in runs[-1:] else 0.0
+        await fetch_runs(fetch, store, [ref], replicas, spread_s)
         if run := await asyncio.to_thread(open_run, store, ref, fold.ids.runs):
             async with using_ids or contextlib.nullcontext():
                 fold.ids.adopt(run)

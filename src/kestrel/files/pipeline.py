@@ -25,17 +25,17 @@ class Pipeline:
         read: Callable[[int], Coroutine[Any, Any, memoryview]],
         file_bytes: int,
         chunk_bytes: int,
-        trip_s: float,
+        trip_s: Callable[[], float],
         window: Window,
     ) -> None:
         self._read, self._file_bytes, self._chunk_bytes = read, file_bytes, chunk_bytes
-        self._window, self._most_ahead = window, trip_s * BYTES_PER_S
+        self._window, self._trip_s = window, trip_s
         self._ahead: deque[asyncio.Task[memoryview]] = deque()
 
     async def chunk_at(self, offset: int) -> memoryview:
         wanted = self._take() if self._ahead else asyncio.create_task(self._read(offset))
         for start in range(offset + (1 + len(self._ahead)) * self._chunk_bytes, self._file_bytes, self._chunk_bytes):
-            if self._window.size + self._chunk_bytes > self._most_ahead:
+            if self._window.size + self._chunk_bytes > self._trip_s() * BYTES_PER_S:
                 break
             self._window.size += self._chunk_bytes
             self._ahead.append(asyncio.create_task(self._read(start)))

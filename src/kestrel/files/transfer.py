@@ -441,10 +441,13 @@ class Transfers:
         ]
 
     async def _write(self, source: str, ref: FileRef, urgency: Urgency, pull: from_log.Pull) -> None:
+        def trip_s() -> float:
+            """A copy that is spread out would hold the node's whole window while it rests."""
+            return 0 if is_slow or self.is_spreading(ref) else self._node.view.trip_s(source)
+
         is_slow = source in self._silent
         size = UNPACED_BYTES if urgency is Urgency.NOW and not is_slow else CHUNK_BYTES
-        read, trip_s = partial(pull, size), 0 if is_slow else self._node.view.trip_s(source)
-        with contextlib.closing(Pipeline(read, ref.size, size, trip_s, self._window)) as pipeline:
+        with contextlib.closing(Pipeline(partial(pull, size), ref.size, size, trip_s, self._window)) as pipeline:
             await self._copies.write(ref, pipeline.chunk_at)
 
     async def _await_turn(self, ref: FileRef, urgency: Urgency, size: int, offset: int) -> None:
