@@ -167,3 +167,15 @@ A model that wrote none of these changes read them.
 | `test_listener.py` patches `_join` in place of `add` | **As strict.** It now covers both lines. |
 | `test_bulk.py` turns a sender of short bodies away | **As strict,** for the new behaviour, which the manual states. It still pins the very refusal that closes. |
 | `test_huge_pages.py` shares its set-up with bug 1752's test | Its periods and its assertion are the same. That change is the reader's own. |
+
+## Closings, and bugs 1601 and 1602
+
+A model that wrote none of these changes read them, and ran the tests of bug 1601 with and without its fix.
+
+| Change | Verdict |
+|---|---|
+| `29cd8714`: bug 1601's test gets real time-outs, and delays of 4.5, 8 and 10 s | **It had lost a case, which is back.** The seed and the limit of 150 s are the same, and 8 and 10 s fail without the fix. But the new case of 4.5 s passed without it, while the old test fails without it and passes with it. So that case has the simulator's time-outs again. |
+| `test_writeback.py` | **Stricter.** It checks each call and their order, and errors. |
+| `test_workers.py`: a step leaves spare cores | **As strict** for the new rule. A step that windows wait for may now stay idle for 2 s, if it gets 15% of a core. |
+| `test_ids.py`: 47 bytes an id | **As strict.** The case with 30 bytes stays. |
+| `test_writing_ahead.py`, the test of bug 1602, and the fakes | They only gain cases or arguments. |

@@ -19,7 +19,7 @@ It gives up when a closing is near, and begins again after it. So a closing and 
 ## The first test was partly wrong
 
 It delayed each job of a step by 4.5 s. But the simulator ends every call after 5 s, where a real one has 600. So a stripe's part timed out and was done again and again, which no real node does.
-The test now uses the real time-out. With it, the bug begins at a delay of about 8 s.
+The test now has cases with the real time-out too. With it, the bug begins at a delay of about 8 s.
 
 ## Fix
 

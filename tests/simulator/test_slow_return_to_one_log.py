@@ -12,8 +12,8 @@ from tests.simulator.test_named_failures import SEED
 from tests.simulator.test_stripes import SpreadScene
 
 
-@pytest.mark.parametrize("job_s", [4.5, 8, 10])
-def test_a_partition_returns_to_one_log_although_its_steps_are_starved(job_s, monkeypatch):
+@pytest.mark.parametrize(("job_s", "calls_wait"), [(4.5, False), (8, True), (10, True)])
+def test_a_partition_returns_to_one_log_although_its_steps_are_starved(job_s, calls_wait, monkeypatch):
     async def call(network, node, request, reply_type, timeout, bulk=False):
         """With the real time-out. The simulator's own ends after 5 s, so a slower part would never be answered."""
         return await process.call(network.world, network.process.name, node, request, timeout)
@@ -37,6 +37,7 @@ def test_a_partition_returns_to_one_log_although_its_steps_are_starved(job_s, mo
         left.extend(scene.timeline.spread.stripes)
 
     left = []
-    monkeypatch.setattr(process.Network, "call", call)
+    if calls_wait:
+        monkeypatch.setattr(process.Network, "call", call)
     simulate(SEED, story)
     assert not left, "it was still spread after 150 s"
