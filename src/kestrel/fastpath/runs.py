@@ -19,7 +19,7 @@ Fetch = Callable[[Iterable[FileRef], float], Awaitable[None]]
 PATIENCE_S = 1.0
 REFOLDED_IDS_PER_S = 5_000_000
 SPREAD_S, SPREAD_BYTES_PER_S = 36.0, 2 << 20
-"""A working fold's fetch of the newest run may slow to this pace, but ends within that time. All runs come at a closing."""
+"""A working fold's fetch of the newest run may slow to this pace, but ends within that time. All come at a closing."""
 
 
 def read_runs_now(lookup: Lookup) -> None:
