@@ -38,6 +38,7 @@ from unused machines. Zones and nodes' health come before that.
 
 Filling each trio with six leaders would give fewer trios. But each node would then also be a standby and a follower, at 1.7 times a
 stripe's load, while other machines were idle. `NEW_TRIO_TOLL` is the compromise. It was reasoned, not measured.
+Since each replica [gets a node of its own](where-the-time-goes.md), machines of one node begin a new trio for each stripe, while there are unused ones.
 
 Repairs prefer the machine that already replaced the lost one, so a trio stays one. Balancing may add a pair only if that gains
 more than the stripe's load squared. A ban would have kept 12 stripes on three machines after the cluster had grown to twelve.

@@ -179,3 +179,16 @@ A model that wrote none of these changes read them, and ran the tests of bug 160
 | `test_workers.py`: a step leaves spare cores | **As strict** for the new rule. A step that windows wait for may now stay idle for 2 s, if it gets 15% of a core. |
 | `test_ids.py`: 47 bytes an id | **As strict.** The case with 30 bytes stays. |
 | `test_writing_ahead.py`, the test of bug 1602, and the fakes | They only gain cases or arguments. |
+
+## Slow machines and placement, after `d1aea9c2`
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `outdate_disks` loses the messages under way | **As strict.** All processes are dead at that moment, so only dead runs' messages are lost. The planted `ignoring_the_witness` is still caught. Spread seed 2 has since changed, and passes either way, so the trace above was not repeated. |
+| `test_placing_stripes.py`: no bound on trios for machines of one node | **It was looser,** since nothing was checked there. It now demands the exact number. The product changed on purpose: such clusters use up to twice as many trios, so more double failures stop a stripe. |
+| The same file: a stripe stays at a handicap of 1.1 and moves at 1.3, in place of 1.25 and 2 | **It was looser for staying.** A stripe now moves from about 1.25 on, and the test demands that it stays at 1.2. |
+| `test_lost_time.py`: the bad moment on unsteady hosts | **Changed with the rule.** One second moves nothing, and three do. The heir is now unsteady too, so a bad moment beside a steady heir moves a log, which it did not before. |
+| `test_balance.py`: rests that double; `test_spare_standby.py`: saturation | As strict, for the new figures |
+| `test_slowness.py`, `test_slow_machine.py` and the fakes | They only follow the new signatures. |
