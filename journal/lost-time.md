@@ -174,7 +174,7 @@ Now a node's overload slows streams only to 1,000 messages a second, as its stra
 
 ## The third version
 
-**Handovers are no longer late, and the target is still missed on a shared disk (bug 1470).** With the data in memory and a quiet host, p99 is 0.6 to 1.0 s.
+**Handovers are seldom late now, and the target is still missed (bug 1470).** No run with stops on the shared disk met it: p99 was 2.6 s or more. With the data in memory, the shipped rules gave 0.59, 0.73 and 1.04 s, and 3.4 s with half in one advertiser.
 
 The benchmark now begins its load on a whole minute, so every run closes a full minute, in second 35. That is harder than any run above. The generator is 0.6.0's, with 14 processes in place of 10,
 which took its busiest from 95-100% of a core to about 65%.
@@ -200,3 +200,64 @@ which took its busiest from 95-100% of a core to about 65%.
   Asking for senders back was not built again. A dismissed sender lands anywhere, so refilling two gateways takes about 5,000 handshakes, and would spare the others about 3% of a loop. That is an estimate.
 - **The shipped client needs no change to catch up.** It already sends all that has gathered, up to 512 KiB, in up to four requests at once. Only the generator is bound to 62 events and one request.
 - The history check's slow faults now cause handovers, with no change to them: 36 in eight faults of `--seed 1630 --nodes 4`. Every promise held.
+
+### All runs
+
+1.4 million events/s unless it says otherwise, on seven 32-core EPYC virtual machines, A to G. Every count was right. From B on, each node wrote a line of diagnostics each second.
+A ran for 90 s with the new meter and a ratio of two, and B for 90 s with the difference of 0.2. C ran for 75 s with the shipped rules, but for bug 1630 and saturation. The rest ran for 60 s: D at `062d55e6`, E at `9829c5fa`,
+F at `a4e575ba` and G at `6fd9405c`. From D on, a closing's runs of ids are written over half a minute. Seeds from 5 on were not tuned to. A percentile over 100 s means that probes were given up.
+
+| Machine | Noise | Data | Seed | Withheld, CPU-s | Saved, million/s | Freshness p99, s | Worst 10 s | Longest that a slowed node led, s | Changes of leader |
+|---|---|---|---|---|---|---|---|---|---|
+| A | Stops; **the old rules** | Disk | 2 | 836 | 0.38 | 225 | 225 | 15 | 8 |
+| A | Stops | Disk | 2 | 487 | 0.67 | 204 | 206 | 3.6 | 25 |
+| B | | Disk | 2 | 6 | 1.399 | 5.8 | 5.9 | 0.9 | 23 |
+| B | | Disk | 3 | 75 | 1.35 | 6.2 | 6.5 | 0.7 | 18 |
+| D | | Disk | 5 | 168 | 0.99 | 179 | 181 | 1.2 | 24 |
+| E | | Disk | 5 | 2 | 1.35 | **2.8** | 2.9 | 1.0 | 14 |
+| F | | Disk | 8 | 26 | 1.30 | **4.9** | 5.0 | 0.8 | 12 |
+| G | | Disk | 13 | 156 | 1.04 | **18** | 18 | 2.2 | 10 |
+| B | | Memory | 2 | 3 | 1.398 | 1.6 | 1.8 | 0.7 | 19 |
+| C | | Memory | 2 | 1 | 1.401 | **0.59** | 0.68 | 0.8 | 17 |
+| C | Stops; senders leave faster | Memory | 2 | 44 | 1.402 | 3.8 | 4.1 | 1.0 | 16 |
+| C | | Disk | 2 | 18 | 1.399 | 2.6 | 2.8 | 0.9 | 22 |
+| D | Slices of 5 ms | Disk | 6 | 328 | 0.69 | 185 | 186 | 4.7 | 33 |
+| E | | Memory | 6 | 1 | 1.398 | 1.04 | 1.15 | 2.4 | 15 |
+| D | Slices of 100 ms | Disk | 7 | 156 | 1.12 | 16 | 16 | 1.0 | 10 |
+| E | | Memory | 7 | 4 | 1.399 | 0.73 | 0.81 | 0.7 | 12 |
+| F | Stops, and half in one advertiser | Memory | 10 | 28 | 1.32 | 3.4 | 4.2; its own 8.3 | 1.0 | 11 |
+| F | Quota | Disk | 9 | 3 | 1.400 | 0.74 | 0.83 | 3.8 | 17 |
+| A | Competing processes | Disk | 3 | 76 | 1.37 | 2.5 | 2.7 | 15 | 22 |
+| G | | Disk | 11 | 76 | 1.33 | 4.4 | 4.6 | 4.3 | 7 |
+| D | None | Disk | 5 | 131 | 1.30 | 5.8 | 6.0 | | **0** |
+| F | | Disk | 8 | 2 | 1.398 | 0.63 | 0.76 | | **0** |
+| G | All twelve stopped half the time; 0.6 million | Disk | 12 | 69 | 0.597 | 0.61 | 0.71 | | **0** |
+
+Not run: ten quiet minutes, since these are one minute each; the old rules on a quiet host with this benchmark; and no noise with the data in memory. So "twice the quiet figure" has one base, 0.63 s, whose usual second is 0.27.
+
+### Where an event's time goes
+
+Milliseconds, as the median and the slowest 1%, from the nodes' sampled histograms. Before these, a request waits for its gateway's next turn: 25 ms on average, or 50 at two ticks.
+
+| Stage | Waits for | No noise, disk (F) | Stops, disk (E) | Stops, memory (C) |
+|---|---|---|---|---|
+| Gateway | Its own loop, beyond the turn | 6, 39 | 10, 154 | 7, 75 |
+| To the leader and back | Both loops | 7, 41 | 14, 109 | 8, 82 |
+| Leader | The turn's other gateways, for up to 20 ms | 15, 47 | 19, 66 | 17, 49 |
+| Commit | A follower's loop, and the disk | 20, 249 | 35, 251 | 14, 110 |
+| Fold | Computing | 1, 7 | 1, 10 | 1, 5 |
+| The whole acknowledgement's median, with the sender's queue | | 107 | 1,336 | 125 |
+| One group commit, mean | | 7.2 | 9.1 | 1.2 |
+
+The floor is about one group commit and the fold, or 10 ms, and the rest is waiting. Sound loops are 50 to 70% busy, and the busiest 85%.
+
+### What stands in the way
+
+1. **A sender has 250 ms for a request, and a request waits for the last of twelve logs.** Under noise on disk, a gateway's slowest turn in a second takes 260 to 380 ms, with loops 60 to 70% busy. So a backlog stays, although cores are idle.
+   On E it stood at 2.4 to 3.0 s for half a minute. The generator's bound is part of the ruler. A sender that sent more when behind was not measured.
+2. **Logs whose two followers are both slow.** After a handover that is so for every log that the two slow nodes share. In the bad seconds the worst leader's commits took 200 to 350 ms, also in memory, while a slow node's loop lagged by 150 ms.
+   I infer the cause from that, and did not trace it. A slow node is still 30 to 35% busy with under 75 senders, presumably with its folds and streams. It would have to acknowledge before it folds, or beside its loop.
+3. **One disk for twelve nodes.** It takes 350 to 450 MB/s all the time, and stalls soon after it gets over about 550. A closing used to cause commits of 250 to 800 ms for six seconds, and 5 s of backlog. With its runs spread, syncs of
+   200 to 330 ms still come 7 to 20 s later, and cost the quiet run 0.6 s.
+4. **A host that withholds two cores or more** on average made the cluster fall behind in all seven such runs, one of them without added noise.
+5. **Small losses are found late.** With slices of 5 ms, a quota or competing processes, the meter shows 20 to 40%, and handovers take up to 4 s. While a loop idles, a stop shorter than its 4 ms timer goes unseen.
