@@ -62,6 +62,35 @@ On an idle log, `as_of` moves only twice a second, so a process takes its standb
 | A thread sends the answers | It is the one way that costs no freshness, and would serve acknowledgements too. It needs a native pass over peers' connections. |
 | Standbys answer polls and queries | Those need the leader's confirmation, which costs it nearly as much as the answer: 1% of a loop. |
 
+## An attempt to break them
+
+A model that wrote none of this read it, and ran the history check on one crowded machine. The check's new `--referrals` counts the updates that standbys send, and `always` makes every leader refer.
+
+| Seed | Nodes and faults | Referrals | Updates from standbys | Result |
+|---|---|---|---|---|
+| 1740, 1741 | 3; kills, pauses, slow nodes, old and empty disks | Always | 3,540; 3,324 | Passed, before the fix of bug 1740 |
+| 1742 | 4, spread; an upgrade from 0.6.0, with kills and pauses | Always | 823 | Passed. That fix came during the run. |
+| 1748 | The same, not spread | Always | 954 | Passed |
+| 1744 | 4, spread; cut links, lost packets, a hung disk | Always | 2,098 | Passed |
+| 1745 | 3; clocks that jump | Always | 4,086; 3,998 | **Failed** with [bug 1742](bugs/bug-1742-network-stream-trusts-its-gateways-clock.md), and passed after its fix |
+| 1747 | 8, spread; kills, pauses, damaged files | Always | 3,890 | Passed |
+| 1746 | The same | **When busy** | 614 | Passed |
+| 1743 | 8; `--surge 450000` | When busy | 0 | **Failed `substance`:** on eight shared cores the surge caused neither spreading nor referrals. Every other check held. |
+
+In 1746 and 1747 a second client sent events to the leader and read its `/metrics` without a rest, to fill its loop. `--crowd 5` gave every gateway a stream.
+Nodes that held no copy divided only 30 of 2,302 pieces of archives there, since most nodes led or held something. So that path has had little real use. The simulator passed seeds 17400 to 17440 with serving processes, half of them spread.
+
+In 1747, streams' messages stated an age of 459 ms, and 1,355 in their oldest 1%. They were 106 and 720 ms old when they arrived. None was marked stale.
+
+By reading, these hold too:
+
+- A leader that has applied less than its standby refuses the fetch, and a confirmed read waits for its commit.
+- A deposed leader forgets its decoded events before it applies another's entry.
+- A part of an archive that fails its checksum leads to a whole download.
+
+Needless spreading was judged only by reading, and by run 1743. A cramped partition's log is spread from 0.35 cores if its leader has no room for 2 to 5 s, also when a neighbour is to blame.
+A leader's change during a return to one log is [bug 1741](bugs/bug-1741-takeover-in-a-return-to-one-log.md).
+
 ## Readers on full cores
 
 Three nodes on three cores under TLS, at 230,000 events/s, with 8,100 messages of streams and 100 queries a second. One run, in ms of CPU a second, of 2,520 in all.
