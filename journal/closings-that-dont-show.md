@@ -125,6 +125,31 @@ With it, over 225 simulated seeds passed, plain, spread and with disks that go b
    The sound way is a process that is handed the connection, as readers are. It was not built.
 3. **The first closing of a new cluster is worse than the second,** although it is the lighter one. I did not find why.
 
+## An outside check
+
+A model that wrote none of this tried to break it, and **found no wrong count.** Reading the code gave two bugs of the slow copies, which cost time and memory:
+[1730](bugs/bug-1730-spread-copy-holds-the-window.md) and [1731](bugs/bug-1731-old-runs-hold-up-the-newest.md).
+
+| Kept folds | Folds that caught up | Result |
+|---|---|---|
+| 144 simulated seeds, in which leaders also changed places every few seconds: with amendments, epochs, resizes, lost files and disks that go back | 910 | All passed. A kept fold's ids equalled a new fold's in 1,765 comparisons, and its counts in 219. |
+| 200 seeds of `tests/slowpath/test_changing_places.py`, with seals, new rules and merges | 1,639 | All passed. |
+
+The simulator's own checks missed a planted bug that keeps a fold's outdated counts, in both seeds that were tried: a run has only about two closings. The new test finds it in two seeds of three.
+
+`checks.history` ran at load averages of 50 to 100. A *small* build had thresholds so low that nearly every run was published unsynced and copied slowly, files were deleted in slices, and merges were spliced. Its steps took 6,000 events.
+
+| Build and load | Faults | Result |
+|---|---|---|
+| Unchanged, 21,000 events/s in one partition, so that runs were large | Kills of all, pauses, slow nodes, hung workers | Passed. Hung workers were cured in 71 s. |
+| Small | Five power cuts of all, 6 to 16 s after a closing | Ten runs were found damaged, and no answer was wrong. **It failed,** since six of eight last reads waited for breakdowns ([bug 1672](bugs/bug-1672-waited-for-reads-starve.md)). |
+| Small | Power cuts, cuts, slow nodes, hung workers | No answer was wrong. **It failed** in the same way, and a window was not exact 90 s after the workers hung. They were replaced after 63 s, but the backlog then needed about 15 of those small steps. |
+| Small, spread | Resizes, slow nodes, kills, damaged and lost archives | Stopped during its last reads, without a verdict |
+| Small, with both fixes, and background work at ordinary priority | The five power cuts; and the resizes with their faults | Both passed. |
+
+The small builds published 77 runs unsynced, spliced 28 copies and shortened 539 files. **Only two folds caught up in them,** so that rests on the simulator and the test.
+No power cut met a run of full size here, and neither a rolling upgrade nor load far past capacity was tried.
+
 ## Wrong guesses
 
 - That slices and 5 s would cure the shared disk. They shorten a queue, but the disk had no bandwidth left.
