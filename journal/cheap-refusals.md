@@ -47,7 +47,7 @@ So only fewer refusals help, and there are three ways to them:
 | Way | State |
 |---|---|
 | Serve each sender as late as it may be refused. All that the cluster saves in about a second then need no refusal. | Kept |
-| End a refused sender's connection, and limit how fast it gets another. | Kept under TLS, where handshakes have a share of the time. It now applies to bodies of any size. In plain HTTP the kernel takes a new connection's request at once, and it is owed its 429. |
+| End a refused sender's connection, and limit how fast it gets another. | Kept under TLS, where handshakes have a share of the time. It applies to bodies over 16 KiB. In plain HTTP the kernel takes a new connection's request at once, and it is owed its 429. |
 | Leave a heavy sender unread for over a second. | Not built. It breaks the promise, and senders with a time-out of 2 s would connect anew. |
 
 ## Each change
@@ -59,12 +59,12 @@ So only fewer refusals help, and there are three ways to them:
 | A refused sender's next long body stays in the kernel, and only its head is peeked at, once in a tick | 320 KB: 137; 166, and 92; 103, and 203; 201 | **Kept.** By the samples, a refusal fell from about 100 µs to 57. |
 | The same for short bodies (`experiments/short_bodies_peeked_at.patch`) | 64 KB: 197; 169, and 103; 92. 15 KB: 84; 74 | **Worse.** Two more system calls and their Python cost more than two copies. It did save a fifth of the memory. |
 | Refused senders wait in a second batch, which the native pass serves and refuses oldest first (`experiments/refused_senders_oldest_first.patch`) | 64 KB: 336; 313 | Dropped. A refusal fell to 52 µs, but a light sender that had been refused once waited 2.3 s at the median in one run. Two more pairs were void, since their clusters did not run at the same time. |
-| Under TLS, senders of bodies up to 16 KiB are turned away too | On a whole core, 9,000 senders of 15 KB saved 41% of what 1,500 did. With it, 4,500 on half a core got 82% for each CPU-second. | **Kept.** Those two runs differ in more than the change, and the second overlapped its control only in part. |
+| Under TLS, senders of bodies up to 16 KiB are turned away too | On a whole core, 9,000 senders of 15 KB saved 41% of what 1,500 did. With it, 4,500 on half a core got 82% for each CPU-second. | **Reverted.** Those two runs differ in more than the change, and the second overlapped its control only in part. Two later pairs showed no clear gain, and [most senders locked out](bugs/bug-1753-short-senders-locked-out.md). |
 | Opening new connections gets half as long as accepting them took | 3,500 senders of 15 KB that connect in the overload: 89; 85, and 88; 77 | Dropped |
 
 **My wrong guess** was that copies and cold caches were the cost, so that leaving bodies in the kernel would end it. They are under half of it, and Python's work for each connection took back what was saved.
 
-**The cost:** in a lasting overload, a heavy sender's saved requests take up to 1.1 s. Under TLS more senders lose their connections, and those may time out while they wait for a handshake.
+**The cost:** in a lasting overload, a heavy sender's saved requests take up to 1.1 s.
 
 ## The final code
 
@@ -106,6 +106,16 @@ In the one that I looked into, the median 429 took 0.3 to 0.5 s, and the late on
 
 The tester's script ran three times on cores of its own, with the dropped change for new connections still in. The live senders' longest waits were **1.1**, 0.5 and 0.4 s, and none of their requests was refused. So the limit of 1 s was missed once.
 
+## What a second reader tried
+
+It found bugs [1751](bugs/bug-1751-unread-body-could-end-a-node.md) and [1753](bugs/bug-1753-short-senders-locked-out.md), and that [1585](bugs/bug-1585-admitted-too-late.md#what-is-left) is partly open. These held:
+
+- Ten senders made 5,600 requests while the window opened and shut at random. They pipelined, cut heads and bodies, half-closed and reset. 344 bodies were decided unread.
+  Every whole request that was waited for got its answer, saved events kept their order, and nothing refused was written.
+- A token that is revoked while its body waits unread gets 401.
+- In the model of one gateway, leaders that stalled for 5 or 10 s under up to 3,000 senders got none of them turned away.
+- The history check's seed 17502 passed in plain HTTP, with floods of events, the largest bodies, a kill, a pause and a lack of memory.
+
 ## Counting the controls
 
 A constant is an upper-case name at the top of a module that is given a number, or arithmetic. The files are those of [the table](../docs/architecture.md#controls-of-load), and for 0.6.0 also `http/newcomers.py` and `http/core_wait.py`, which are gone.
@@ -117,7 +127,7 @@ A constant is an upper-case name at the top of a module that is given a number, 
 | Slow machines: Pace, Grace, Balance and Placement | 5; 52 | 7; 70 |
 | All | 34; 211 | 35; 222 |
 
-The plan's 27 files are the first row. I could not reproduce its 163 constants. **So overload has slightly fewer, and all controls together have more.** This work removed two constants, and added a file with one.
+The plan's 27 files are the first row. I could not reproduce its 163 constants. **So overload has slightly fewer, and all controls together have more.** This work removed two constants, and added a file with one. Bug 1753 has since brought one of the two back.
 
 **Not built:**
 

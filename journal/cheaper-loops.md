@@ -151,3 +151,14 @@ Fixed costs make an event cheaper at a higher rate, so these µs are no ratio at
 - **About a third of the CPU is the interpreter,** and goes by turns, messages and readers. Longer turns would cut it, but 3,000 senders with one request each need an answer within 210 ms at 470,000 events/s.
 - **A closing needs the CPU that the mean leaves.** Steps, runs of ids and their copies are a quarter of all, and a cluster that is 95% busy falls behind for ten seconds.
   In the fifth pair, 0.7.0 stayed near 0.8 s for the minute before the second closing, and then fell 3.7 s behind.
+
+## What a second reader tried
+
+It found bugs [1750](bugs/bug-1750-failed-tls-write-silences-a-link.md) and [1752](bugs/bug-1752-busy-node-keeps-a-burst.md). These held:
+
+- **Peers' TLS:** an expired certificate is refused until it is renewed. A half-close, a closing alert and a reset each end the waiting calls. 150 damaged or cut hellos disturbed no other connection.
+  Buffers stayed within their limits when either side stopped reading.
+- **A rolling upgrade from 0.6.0 under TLS** passed the history check (seed 17501), with a downgrade, pauses and a flood.
+- **Valgrind** found no invalid access in the C or in OpenSSL, over 11 tests of TLS. It did not look for undefined values.
+  `test_both_sides_understand_another_layer` lost its connection once there. A stall of 3 s in that test does the same, since the kernel drops a link that is silent for 2 s. That is the likely cause.
+- **Huge pages:** 78,000 allocations beside constant gathering, with trims and forks, kept every byte. 266 MiB in use took 305. A capped address space and a refused `madvise` did no harm. A cgroup's cap was not tried.

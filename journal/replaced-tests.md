@@ -165,7 +165,7 @@ A model that wrote none of these changes read them.
 | Bug 1585's test became one in `test_newcomers.py` | **Not as strict.** Its gateway is always told how slow saving is, and the old one had to learn it. The new test is sound for what it covers: all three cases fail without a rule, and two with the old one. But the old scenario [still fails](bugs/bug-1585-admitted-too-late.md#what-is-left), so its test is back, with only the signal changed. |
 | `is_behind` became `saving_s = 0.5` in two tests there | **As strict.** That is the least at which nobody heavy gets in, and the assertions are the same. |
 | `test_listener.py` patches `_join` in place of `add` | **As strict.** It now covers both lines. |
-| `test_bulk.py` turns a sender of short bodies away | **As strict,** for the new behaviour, which the manual states. It still pins the very refusal that closes. |
+| `test_bulk.py` turns a sender of short bodies away | **Undone.** It dropped the check that such a sender keeps its connection, and losing it was [bug 1753](bugs/bug-1753-short-senders-locked-out.md). |
 | `test_huge_pages.py` shares its set-up with bug 1752's test | Its periods and its assertion are the same. That change is the reader's own. |
 
 ## Closings, and bugs 1601 and 1602

@@ -182,11 +182,11 @@ def test_under_tls_a_sender_is_turned_away_once_refused_bodies_have_cost_too_muc
     monkeypatch.setattr(Window, "room", 0)
     monkeypatch.setattr(admission, "REFUSE_AFTER_S", -1)
     monkeypatch.setattr(admission, "MOST_WASTE", 100_000)
-    answers = [client.send(post("refused", events)).read() for events in (40, 12, 12, 12, 12)]
+    answers = [client.send(post("refused", events)).read() for events in (40, 40, 12, 12, 40)]
     assert {answer.status for answer in answers} == {429} and len(stage.written[2]) == 3
     is_tls = request.node.callspec.params["stage"] == "tls"
     assert [answer.headers.get("connection") == "close" for answer in answers] == [False] * 4 + [is_tls]
-    assert [len(answer.json.get("refused", ())) for answer in answers] == [40, 12, 12, 12, 12]
+    assert [len(answer.json.get("refused", ())) for answer in answers] == [40, 40, 12, 12, 40]
 
 
 @pytest.mark.parametrize("stage", ["tls"], indirect=True)
