@@ -70,3 +70,8 @@ interned names in the schema, and types spelled as objects. Only another decoder
 - A damaged message is rejected, as broken JSON is, with its bytes in Base64. A schema that can't be had stops the command, since later it may be readable.
 - The indexes of a nested type count the hidden types of maps, as the descriptor does. A producer that counts them otherwise would have its messages read as a neighbouring type.
   No real registry or serializer was at hand to check this.
+
+## Checked by another
+
+A model that had not written the batches mixed Avro of four schemas, Protobuf and JSON in 1,400 stretches of up to 401 messages. It cut, lengthened or changed up to two messages in each.
+Every message was read, or refused, exactly as it was alone.

@@ -192,3 +192,14 @@ A model that wrote none of these changes read them.
 | `test_lost_time.py`: the bad moment on unsteady hosts | **Changed with the rule.** One second moves nothing, and three do. The heir is now unsteady too, so a bad moment beside a steady heir moves a log, which it did not before. |
 | `test_balance.py`: rests that double; `test_spare_standby.py`: saturation | As strict, for the new figures |
 | `test_slowness.py`, `test_slow_machine.py` and the fakes | They only follow the new signatures. |
+
+## Budgets, the feed and audits, after `d1aea9c2`
+
+A model that wrote none of the first three read them.
+
+| Change | Verdict |
+|---|---|
+| `Pacer` in `test_budget_model.py` drives the real `Tracker`, and looks once more if the sheet is behind | **Stricter.** The seeds and assertions are the same. The one look that is not judged leaves `as_of` where it was, and a new test checks that. |
+| `test_export_epochs.py` fakes `undecoded_changes` in place of `changes` | **As strict** |
+| `test_against_counts.py` also follows hours and days | **Stricter** |
+| `test_an_audit_takes_few_samples_of_large_windows` is removed | It demanded [bug 1770](bugs/bug-1770-large-sample-hides-the-others.md), and went with the change that brought it. Its successor demands that a planted bug is found. The remover wrote this row. |

@@ -33,3 +33,11 @@ so a page has more *minutes* than rows, and the cache by minute never hit. What 
 - **One advertiser with a million campaigns.** Blocks are sorted by campaign and the feed by window, so each page reads all of that advertiser again. Its 4 million rows of one day took 70 pages
   and 42 CPU-s, both before and after. Reading is over half of that. The first version took 54 s there, since it sorted a page each time that it shortened it.
   Pages four times as large would save most of the reading, but each would then be a message of 21 MB on a loop that saves events.
+
+## Checked by another
+
+A model that had not written it found no fault.
+
+- The old and the new code wrote each slice of 18 seeded histories, with pages of 1 to 60,000 rows, replays, compactions, sums, and names with line breaks, quotes and NUL.
+  The lines were the same and in the same order. Only the order of campaigns within a line differs, which JSON leaves open.
+- On a cluster that was rolled from 0.6.0, both releases gave the same rows for a range, a view and the feed, as CSV, JSON and Parquet. The names included spreadsheets' formulas, and the sums had 18 digits.

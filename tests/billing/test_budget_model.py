@@ -31,7 +31,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.serving import source
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import visible_blocks
-from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.replay import count_range
 from kestrel.timeline import records
 from tests.billing.accountant import Accountant
@@ -385,6 +385,24 @@ def test_counts_that_were_not_copied_count_when_less_is_left_for_another_reason(
         clicks(world, "c1", now, advertiser="a2")
     pacer.look()
     assert pacer.closed == {("a1", "c1"): "spent"}
+
+
+@pytest.mark.parametrize("ahead", [4, 5])
+def test_events_of_tomorrow_that_were_not_copied_count_from_midnight(tmp_path: Path, ahead: int) -> None:
+    world, midnight = World(tmp_path, 0), (START // DAY_MINUTES + 1) * DAY_MINUTES
+    client, pacer = Client(world, "a1", "UTC", cpc="1"), Pacer(world)
+    client.budget("c1", "day", "100", START)
+    client.budget("c1", "day", "5", midnight)
+    world.now = midnight * MINUTE_MS - 1
+    clicks(world, "c2", midnight - 1)
+    pacer.look()
+    clicks(world, "c1", midnight, ahead)
+    pacer.look()
+    assert (pacer.copied, pacer.closed) == (1, {})
+    world.now += 1
+    clicks(world, "c1", midnight, advertiser="a2")
+    pacer.look()
+    assert pacer.closed == ({("a1", "c1"): "spent"} if ahead == 5 else {})
 
 
 @pytest.mark.parametrize("is_amendment", [False, True])
