@@ -143,3 +143,15 @@ It is just within twice. These are first invoices, so those with budgets also bi
 
 The invoice page multiplied each type's count and sum by its prices, in a second copy of `Price.cost`. The cluster now gives those amounts. They come only with `type_amounts=true`, because
 an invoice must read the same before and after an upgrade. The page's live estimates still price counts themselves, in floats: no endpoint prices a window of counts.
+
+## Checked by another
+
+A model that had not written the allowances tried to make the stream miss a state, or give a wrong one.
+
+| What was tried | Result |
+|---|---|
+| 60 seeds of 260 turns beside the minute-by-minute model, with backdated budgets and prices, amendments, replays, compactions, expiry and skipped looks | Every look agreed. |
+| Four runs of 100 to 120 s on three real nodes, at about 7,000 events a second, with 555 or 2,100 budgets. Each crossed midnight, and had late events, about 200 edits and five to eight replays. Three had kills, pauses or killed workers, two had spread partitions, and in two the clocks were 0.4 s apart. | Each message of all three gateways was compared with what had been saved by its `as_of`, and sent by its arrival. None of 2.5 million states that this decided was wrong. But `as_of` could go back: [bug 1771](bugs/bug-1771-returning-leader-takes-states-back.md). |
+| `type_amounts` with each kind of token, and during a roll from 0.6.0 | It is guarded as the invoice is, and the contract allows new names. A leader of 0.6.0 leaves it out, and the page then shows a dash. The manual now says so. |
+
+The real runs had too few budgets for a catch-up of many seconds, so a leader's death in the middle of one was not seen.

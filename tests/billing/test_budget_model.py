@@ -207,7 +207,9 @@ def whole_updates(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(meter, "PATIENT_S", math.inf)
 
 
-def leading(world: World) -> AbstractContextManager:
+def leading(world: World, term: int = 1) -> AbstractContextManager:
+    world.replica = SimpleNamespace(route=SimpleNamespace(term=term))
+
     def watermark(_: World) -> Watermark:
         return Watermark(world.timeline.position, world.timeline.time, world.timeline.exact_until, 0, 0)
 
@@ -218,7 +220,7 @@ class Pacer:
     """An ad server on the stream, and a leader whose worker is this process."""
 
     def __init__(self, world: World) -> None:
-        self.world, self.copied, self.jobs = world, 0, 0
+        self.world, self.copied, self.jobs, self.term = world, 0, 0, 1
         self.lose_the_sheet()
 
     def lose_the_sheet(self) -> None:
@@ -232,7 +234,7 @@ class Pacer:
         return job(self.world.store, request, basis)
 
     def _update(self, request: ReadSpend | ReadStates, asked: float = math.inf) -> sheet.Written:
-        with leading(self.world):
+        with leading(self.world, self.term):
             return asyncio.run(self._tracker._write(request, asked))[1]
 
     def look(self) -> None:
@@ -445,6 +447,25 @@ def test_after_a_recount_new_events_go_first_and_as_of_waits_for_all(tmp_path: P
     pacer.look()
     assert (len(pacer.closed), pacer.as_of) == (2, before)
     assert {each["state"] for each in pacer.spend(asked=0).values()} == {"spent"}
+    pacer.look()
+    assert (len(pacer.closed), pacer.as_of) == (6, world.now)
+
+
+def test_a_leader_that_returns_never_takes_back_what_another_announced(tmp_path: Path, monkeypatch) -> None:
+    """Bug 1771. It still has its sheet, and earlier days were counted again while it was away."""
+    monkeypatch.setattr(meter, "PATIENT_S", 0)
+    world, names = World(tmp_path, 0), [f"a{number}" for number in range(6)]
+    pacer = Pacer(world)
+    for name in names:
+        Client(world, name, "UTC", cpc="1").budget("c1", "total", "2", START - HISTORY)
+    for _ in range(3):
+        world.now += 24 * 60 * MINUTE_MS
+        world.settle()
+    pacer.look()
+    for name in names:
+        clicks(world, "c1", START, 2, name)
+    world.settle()
+    pacer.term += 2
     pacer.look()
     assert (len(pacer.closed), pacer.as_of) == (6, world.now)
 

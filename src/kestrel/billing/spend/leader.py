@@ -95,7 +95,8 @@ class Tracker:
         self._states: dict[tuple[int, int] | None, Written] = {}
         """The last look's answers for the stream, by the version that a gateway had seen."""
         self._whole: tuple[Watermark, float] | None = None
-        """The mark of the last look that left nothing for later, and when that began."""
+        """The mark of this term's last look that left nothing for later, and when that began."""
+        self._term = 0
         self._is_catching_up = False
 
     async def read(self, request: ReadSpend) -> Spend:
@@ -164,6 +165,8 @@ class Tracker:
             await asyncio.sleep(self._rest_until - time.monotonic())
             self._began = self._rest_until = time.monotonic()
             self._states, partition = {}, await source.confirmed(self._node, request.partition)
+            if (term := partition.replica.route.term) != self._term:  # Another leader may have announced later states.
+                self._term, self._whole = term, None
             mark = source.watermark(partition)
             before = before if before and before.mark.lost == mark.lost else None
             look = Look(partition.state, source.fold_of(partition), mark, before)
