@@ -261,3 +261,22 @@ The floor is about one group commit and the fold, or 10 ms, and the rest is wait
    200 to 330 ms still come 7 to 20 s later, and cost the quiet run 0.6 s.
 4. **A host that withholds two cores or more** on average made the cluster fall behind in all seven such runs, one of them without added noise.
 5. **Small losses are found late.** With slices of 5 ms, a quota or competing processes, the meter shows 20 to 40%, and handovers take up to 4 s. While a loop idles, a stop shorter than its 4 ms timer goes unseen.
+
+## Trying to break the third version
+
+A model that wrote none of it found four bugs: [1760](bugs/bug-1760-stand-in-against-the-plan.md), [1761](bugs/bug-1761-handover-without-a-slow-machine.md) and [1762](bugs/bug-1762-stand-ins-stop-balancing.md), which are fixed,
+and [1763](bugs/bug-1763-a-full-log-still-moves.md), which is open.
+
+| Tried | Result |
+|---|---|
+| The history check with slow machines and a rolling restart (seed 1760, before the fixes), and with an upgrade from 0.6.0 (1761, after them) | Every promise held. |
+| New seeds of the simulator: 300 plain, and 100 spread | All passed. |
+| New seeds of the fleet, most with slow machines: 154 after the fixes, and an uncounted number before | One failed, before the fixes; see below. |
+| All machines slow alike for a minute, at four shares and slices, mostly with uneven loads | No handover |
+| A hot log on six machines, whose leaders lose a quarter | It was spread within 6 s, but moved three times, and a sound machine was called slow. |
+| Placement through a rolling restart, plain and spread, beside that of `d1aea9c2` | Stripes keep leaders of their own. Plain leaders end as before, but in one of 30 cases a slower machine got none back. |
+| Three of six idle nodes restart, with five logs | Two nodes lead two logs each, and three lead none. Placement evens out load, and following counts as load. |
+| A model of senders that know one gateway, which is slow for two minutes | Each is dismissed once if it returns within 2 s, but 13 times if it takes 5 s. Not changed. |
+
+**Fleet seed 77017 failed at `4965e846`:** one node led four of eight logs, where the check allows three. Two of the three zones had one machine each, so those followed all eight logs, and the third zone's two led seven.
+By placement's weights the four nodes carry 300, 300, 315 and 370 thousand events/s, so the load is even. The check counts only leaders. It was left as it is, and can fail on such zones.
