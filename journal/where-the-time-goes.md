@@ -103,3 +103,7 @@ Nine tenths of the logs got a third quicker, **and the last did not.** In B it w
 - In A, one partition's leaders changed 11 times around a closing, and its windows took 39 s to become exact. Each new leader's step began by rebuilding its fold.
 
 Leaders wrote 37 to 48 entries a second, and not one for each of the 20 turns. I suspected gateways with few senders, which don't wait for the common turn. But a third of all turns begin over 20 ms late, so the second entry would stay. I changed nothing there.
+
+## A second set of machines
+
+**The question:** with saturation and hand-backs mended, does the last log come near the others, and what do 24 machines then carry beside 0.6.0?
