@@ -107,3 +107,7 @@ Leaders wrote 37 to 48 entries a second, and not one for each of the 20 turns. I
 ## A second set of machines
 
 **The question:** with saturation and hand-backs mended, does the last log come near the others, and what do 24 machines then carry beside 0.6.0?
+
+## A third set: fewer handovers
+
+**The question:** past capacity, do handovers for a small lasting loss cost more than they gain? Only separate machines have that steady loss.
