@@ -108,6 +108,39 @@ Leaders wrote 37 to 48 entries a second, and not one for each of the 20 turns. I
 
 **The question:** with saturation and hand-backs mended, does the last log come near the others, and what do 24 machines then carry beside 0.6.0?
 
+These were family 25 again, and a fixed loop took 0.24 to 0.62 s. Hosts withheld 9 to 12% in the mean, and up to 57% of one machine. Each column is one run, with half of the events in one advertiser.
+Release 0.6.0 had spreading by load switched on, and no profiler. 0.7.0 was `2fc0e430` at 2 and 3 million, and `98685809` otherwise. No run with a score had a wrong count.
+
+| Offered, million/s | The limit | 2 | 2, **0.6.0** | 2.5 | 2.5, **0.6.0** | 3 | 4 |
+|---|---|---|---|---|---|---|---|
+| Saved | 9 to 10 | **2.00** | 1.98 | 2.47 | 2.18 | 2.33 | 2.04 |
+| Freshness, typical; slowest 1%, s | 0.007 | **0.16; 0.60** | 0.27; 1.43 | 0.20; 1.73 | No score; 17 | No score | No score |
+| Acknowledgement, likewise | 0.007 | 0.10; 0.21 | 0.28; 1.38 | 0.17; 1.63 | 8.5; 16 | 14; 20 | 20; 29 |
+| Refused, % | | 0 | 0.06 | 2.3 | 0.1 | 7.2 | 16 |
+| Closed to exact, slowest 1%, s | | 2.4 | 11.6 | 19 | 19 | 50 | 65 |
+| Replayed, million/s | | 19.7 | 6.9 | 9.4 | 2.2 | 0.5 | 0.5 |
+| CPU without the replay, µs an event | 1.6 | 14.8 | 14.0 | 14.0 | 13.6 | 17.3 | |
+| Memory, GiB | | 41 | 34 | 52 | 32 | 58 | |
+| **Logs had answered:** half; 90%; the last, mean ms | 5 | **37; 46; 63** | | 53; 72; 116 | | 63; 99; 172 | 69; 128; 223 |
+| The last, slowest 1% | | 145 | | 265 | | 423 | 503 |
+| **Cores:** computing; kernel; disk; withheld; idle, % | | 26; 22; 1; 10; 40 | | 30; 25; 1; 11; 33 | | 34; 25; 1; 9; 31 | 35; 24; 1; 11; 29 |
+| **The tail:** a slower machine, % | | 7 | | 5 | | 21 | 7 |
+| No free core | | 9 | | 9 | | 11 | 39 |
+| More work: a home; a stripe | | 21; 0 | | 46; 10 | | 36; 18 | 8; 38 |
+| Waiting for followers, gateways or the network | | 63 | | 31 | | 14 | 9 |
+
+**At 2 million, slow machines no longer set the pace.** Three machines lost 40 to 55% of their time, and their logs had left them. The last log's mean fell from 168 ms to 63, on other machines of the same kind.
+Freshness still misses 0.5 s, and the worst 10 s of the largest advertiser had 1.6 s. Those seconds are its home's: the loop runs 70%, and waits 20% for a core.
+
+**The target of 4 million is missed by far on these machines,** whose capacity is about 2.4 million. Past it, the cluster saves less than at it. The generator was 27 s late at 4 million, so part of that run's shortfall may be its own.
+
+Two more runs had no profiler:
+
+| Load | Result |
+|---|---|
+| 2.5 million more on one campaign, on top of a million | The decision took 1 s, and 11 logs opened 6 s later. It saved 3.4 million in its best 10 s and 2.8 at the end, so it never became fresh. Other partitions' worst 10 s had 0.89 s. |
+| 2 million, with a machine frozen for 38 s | The worst second at the freeze had 1.7 s. That machine held a standby and a member of etcd, but led nothing, so this is a mild case. After it woke, a second had 3.4 s. The largest advertiser's worst 10 s had 8.1 s, which I did not trace. |
+
 ## A third set: fewer handovers
 
 **The question:** past capacity, do handovers for a small lasting loss cost more than they gain? Only separate machines have that steady loss.
