@@ -203,3 +203,10 @@ A model that wrote none of the first three read them.
 | `test_export_epochs.py` fakes `undecoded_changes` in place of `changes` | **As strict** |
 | `test_against_counts.py` also follows hours and days | **Stricter** |
 | `test_an_audit_takes_few_samples_of_large_windows` is removed | It demanded [bug 1770](bugs/bug-1770-large-sample-hides-the-others.md), and went with the change that brought it. Its successor demands that a planted bug is found. The remover wrote this row. |
+
+## Two tests that relied on a placement and on a phase
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `test_a_dead_stripe_shows_in_the_summary…` | It waited for both stripes to share the three idle nodes of six. Placement now spreads them over all six. | It has nine nodes, and kills two of each stripe. The assertions are the same. |
+| `test_a_duty_that_outlives_the_leadership…` | It looked 50 ms after a deposed leader woke. The plan hands the log back at the next heartbeat, which other changes had moved to before that. | It looks 2 ms after the node has stopped leading, and still fails without its fix. |

@@ -218,13 +218,14 @@ def test_notices_end_with_the_staged_epoch_and_the_drain(quick, visit):
 
 
 def test_a_dead_stripe_shows_in_the_summary_and_in_its_partitions_row(start_cluster, visit):
-    cluster = start_cluster(*QUICK, nodes=6)
+    cluster = start_cluster(*QUICK, nodes=9)
     assert cluster.post("/v1/spread", {"advertiser": "a", "over": 2}).status < 300
 
     def holders_of_stripes_alone():
         (home,) = cluster.status()["partitions"]
         own, *stripes = ({each["node"] for each in log["replicas"]} for log in (home, *home.get("stripes", ())))
-        return len(stripes) == 2 and len(found := sorted(set.intersection(*stripes) - own)) > 1 and found[:2]
+        pairs = [sorted(nodes - own)[:2] for nodes in stripes]
+        return [*map(len, pairs)] == [2, 2] and {*pairs[0], *pairs[1]}
 
     dead = wait_until(holders_of_stripes_alone, "the stripes to open on idle nodes")
     cluster.wait_healthy()

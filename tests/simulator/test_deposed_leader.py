@@ -30,7 +30,9 @@ def test_a_duty_that_outlives_the_leadership_by_a_moment_leaves_no_alarm():
                 old.paused = True
                 await scene.send(f"e{turn}")
                 world.loop.resume(old)
-                await asyncio.sleep(0.05)  # Later it leads again, as the plan says.
+                while old.partitions[scene.number].leading:
+                    await asyncio.sleep(0.001)
+                await asyncio.sleep(0.002)  # The next heartbeat begins to hand the log back, as the plan says.
                 assert not (partition := old.partitions[scene.number]).leading and not partition.trouble
                 await asyncio.sleep(10)
 

@@ -241,7 +241,8 @@ class Clerk:
             if issued := await self._read(partition, request.advertiser, *look):
                 return Booking(None, issued)
             if not request.dry_run:
-                await holds.require_none(self._node.view, request.partition)
+                lost_until = partition.lost_until if self._node.config.archive else 0
+                await holds.require_none(self._node.view, request.partition, lost_until)
             if partition.timeline.frozen() and partition.timeline.archived < partition.timeline.switched:
                 await partition.archive_all_written()  # Only a step shows which late events a loss has given up.
             await await_deferred(partition)

@@ -71,10 +71,14 @@ async def release(view: ClusterView) -> tuple[Hold, ...]:
             return holds.held
 
 
-async def require_none(view: ClusterView, partition: int) -> None:
-    """Raises unless the partition may issue invoices."""
+async def require_none(view: ClusterView, partition: int, lost_until: int = 0) -> None:
+    """Raises unless the partition may issue invoices. Give `lost_until` if it has a journal.
+
+    Reading the journal may place a hold, so the holds are looked at only once that is done.
+    """
     if restore.is_unconfirmed(view):
         raise Conflict(f"no invoice is issued, since {restore.UNCONFIRMED}. {RELEASE}")
+    await require_journal_read(view, partition, lost_until)
     for hold in await read(view):
         if hold.partition == partition:
             raise Conflict(f"the invoices of partition {partition} are held: {hold.cause}. {RELEASE}")
