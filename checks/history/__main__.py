@@ -28,7 +28,7 @@ from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
 from .spreading import RESIZE_FAULTS, Spreading, SpreadUpgrade
 from .strains import STRAINS
-from .surges import Surges
+from .surges import Surger, Surges
 from .upgrade import Upgrade
 from .verdict import check, report
 
@@ -104,8 +104,8 @@ def _arguments() -> argparse.Namespace:
         parser.error("--bucket, --tls and --machines can't be mixed with disasters")
     if options.url and (options.spread or options.machines or options.referrals):
         parser.error("--spread, --machines and --referrals can't be mixed with --url")
-    if options.surge and (options.url or options.spread or options.upgrade_from or options.nodes <= 3):
-        parser.error("--surge needs --nodes 4 or more, and can't be mixed with --url, --spread or --upgrade-from")
+    if options.surge and (options.spread or options.upgrade_from or (options.nodes <= 3 and not options.url)):
+        parser.error("--surge needs --url or --nodes 4 or more, and can't be mixed with --spread or --upgrade-from")
     if options.referrals and options.bucket:
         parser.error("--referrals can't be mixed with --bucket")
     if options.requests < 1:
@@ -127,7 +127,8 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
     )
     if options.url:
         urls = [url.rstrip("/") for each in options.url for url in each.split(",") if url]
-        return await run(urls, os.environ["KESTREL_TOKEN"], plan, None)
+        surges = (lambda record, ways, *_: Surger(record, ways, options.surge).run()) if options.surge else None
+        return await run(urls, os.environ["KESTREL_TOKEN"], plan, surges)
     python = options.upgrade_from or options.python
     cluster = Local(folder / "cluster", options.port, python, trap, options.bucket, options.machines)
     tally = cluster.count_referrals(options.referrals) if options.referrals else None

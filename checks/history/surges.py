@@ -5,13 +5,15 @@ import contextlib
 import random
 from itertools import cycle
 
+from .gateways import Gateways
 from .machines import Machines
-from .record import MINUTE, NO_ANSWER, Flood, Shot, now
+from .record import MINUTE, NO_ANSWER, Flood, Record, Shot, now
 from .spreading import order_logs
 
 _EVENTS, _SENDERS = 4000, 64
 _RESENT_SHARE = 0.15
 _NOTICED_WITHIN_S, _RESIZE_S, _GOES_ON_S = 20, 3, 6
+_LASTS_S = 45
 _GIVE_UP_MS = 60_000
 _CATCH_UP_S = 30
 """For so long after a fault, the cluster takes a surge for senders that catch up. Every other surge waits for that."""
@@ -24,44 +26,50 @@ def _template(bulky: bool) -> bytes:
     return "".join(line % (n, "impression" if n % 100 else "click", pad) for n, pad in enumerate(paddings)).encode()
 
 
-class Surges(Machines):
-    """Before each fault the partition returns to one log. The fault comes soon after the cluster has chosen more."""
+class Surger:
+    """Sends surges. By itself it serves a running cluster, whose faults someone else causes."""
 
-    def __init__(self, *arguments, rate: int) -> None:
-        super().__init__(*arguments)
-        self._surge_rate, self._has_spread = rate, False
-        self._rests_s = cycle((_CATCH_UP_S, 0))
-        self._template = _template(self._record.bulky)
+    def __init__(self, record: Record, gateways: Gateways, rate: int) -> None:
+        self._record, self._gateways, self._surge_rate = record, gateways, rate
+        self._template, self._has_spread = _template(record.bulky), False
 
-    async def _go_on(self) -> None:
-        await super()._go_on()
-        if not self._has_spread:
-            self._record.troubles.append(("substance", "no surge made a partition spread"))
+    async def run(self) -> None:
+        """One follows another, until the load ends."""
+        draw = random.Random(f"surges {self._record.seed}")
+        async with asyncio.TaskGroup() as surging:
+            while now() < self._record.ended - 2000 * _NOTICED_WITHIN_S:
+                surge, partition = await self.begin(surging, draw, 0)
+                surge.ended = min(now() + _LASTS_S * 1000, self._record.ended)
+                await self.await_spread(surge, partition, _LASTS_S)
+                await asyncio.sleep(max(0, surge.ended - now()) / 1000)
+        self.require_spread()
 
-    async def _suffer(self, kind: str) -> bool:
-        async with asyncio.TaskGroup() as self._surging:
-            return await super()._suffer(kind)
-
-    async def _aim(self) -> str:
+    async def begin(self, surging: asyncio.TaskGroup, draw: random.Random, rest_s: float) -> tuple[Flood, int]:
+        """The partition first returns to one log."""
         name = f"{self._record.advertisers[0]}-s{len(self._record.floods)}"
         partition = await order_logs(self._gateways, name, 1)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._await_spread(partition, False), _NOTICED_WITHIN_S)
+            await asyncio.wait_for(self._await_logs(partition, False), _NOTICED_WITHIN_S)
         await order_logs(self._gateways, name, "auto")
-        await asyncio.sleep(next(self._rests_s))
+        await asyncio.sleep(rest_s)
         self._record.floods.append(surge := Flood("a surge", [name], now(), float("inf")))
         for _ in range(_SENDERS):
-            self._surging.create_task(self._send_surge(surge, random.Random(self._draw.random())))
-        try:
-            await asyncio.wait_for(self._await_spread(partition, True), _NOTICED_WITHIN_S)
-            self._has_spread, outcome = True, f"spreads {partition} after {(now() - surge.began) / 1000:.0f} s"
-        except TimeoutError:
-            outcome = "spreads nothing"
-        await asyncio.sleep(self._draw.uniform(0, _RESIZE_S))
-        surge.ended = now() + _GOES_ON_S * 1000
-        return f" in a surge that {outcome}"
+            surging.create_task(self._send_surge(surge, random.Random(draw.random())))
+        return surge, partition
 
-    async def _await_spread(self, partition: int, wanted: bool) -> None:
+    async def await_spread(self, surge: Flood, partition: int, seconds: float) -> str:
+        try:
+            await asyncio.wait_for(self._await_logs(partition, True), seconds)
+        except TimeoutError:
+            return "spreads nothing"
+        self._has_spread = True
+        return f"spreads {partition} after {(now() - surge.began) / 1000:.0f} s"
+
+    def require_spread(self) -> None:
+        if not self._has_spread:
+            self._record.troubles.append(("substance", "no surge made a partition spread"))
+
+    async def _await_logs(self, partition: int, wanted: bool) -> None:
         while True:
             reply = await self._gateways.request("GET", "/v1/status", seconds=2)
             if reply.status == 200 and (status := reply.json())["partitions"]:
@@ -99,3 +107,26 @@ class Surges(Machines):
                 body, shot.durable = b"".join(lines[index] for index in left), _EVENTS - len(left)
             await asyncio.sleep(max(0.1, float(reply.headers.get("Retry-After", 0))) if body else 0)
         shot.in_doubt = _EVENTS - shot.durable
+
+
+class Surges(Machines):
+    """Before each fault the partition returns to one log. The fault comes soon after the cluster has chosen more."""
+
+    def __init__(self, *arguments, rate: int) -> None:
+        super().__init__(*arguments)
+        self._surger, self._rests_s = Surger(self._record, self._gateways, rate), cycle((_CATCH_UP_S, 0))
+
+    async def _go_on(self) -> None:
+        await super()._go_on()
+        self._surger.require_spread()
+
+    async def _suffer(self, kind: str) -> bool:
+        async with asyncio.TaskGroup() as self._surging:
+            return await super()._suffer(kind)
+
+    async def _aim(self) -> str:
+        surge, partition = await self._surger.begin(self._surging, self._draw, next(self._rests_s))
+        outcome = await self._surger.await_spread(surge, partition, _NOTICED_WITHIN_S)
+        await asyncio.sleep(self._draw.uniform(0, _RESIZE_S))
+        surge.ended = now() + _GOES_ON_S * 1000
+        return f" in a surge that {outcome}"
