@@ -11,6 +11,7 @@ The smallest cluster that answers it has six machines, so that stripes have two 
 
 The machines had four virtual cores each, and were held for 20 minutes. Two clusters shared the six and their three members of etcd, so that each fault tested both. All traffic but etcd's was under TLS.
 Each restart after a power cut first emptied `/dev/shm`. Beside the history check's own load, one advertiser after another surged for 45 or 50 s, with 15% of its bodies sent again.
+A script drove those surges; `--url` with `--surge` now does the same, but waits longer for each return to one log.
 
 | Seed | Commit | Nodes, partitions | `KESTREL_SPREAD_ABOVE` | Load and surge, events/s | Durable events, and the surges' | Logs | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -33,9 +34,45 @@ After the last two, all machines lost power once more. `cluster wait` then passe
 
 **No event was lost, and no answer was wrong.** The runs showed three other things:
 
-- **The default policy spread nothing.** In 17103, 160,000 to 240,000 of the surge's 450,000 events/s were saved. About 15% were refused, and the senders waited out each `Retry-After`, so the rest were never offered.
+- **The default policy spread nothing** ([bug 1710](bugs/bug-1710-patient-surge-is-not-spread.md)). In 17103, 160,000 to 240,000 of the surge's 450,000 events/s were saved. About 15% were refused, and the senders waited out each `Retry-After`, so the rest were never offered.
   The lag stayed near 0.1 s, and the coordinator logged no need of more logs. The machines were crowded, with up to 39% stolen, and a fault came every 20 s. So on separate machines, only spreading by a set rate met real power cuts.
-- **Saving stopped for 6.7 s just after a return to one log** (17104, 14 s after a power cut of all). The coordinator moved the lead 0.25 s later, to a node that needed 7.8 s to build its fold. The old leader's own took longer still.
-- **A power cut damaged a run of ids,** as [it may](../docs/ids.md). The node logged an error, and counted the file against its disk.
+- **Saving stopped for 6.7 s just after a return to one log** (17104, 14 s after a power cut of all). I blamed a handover that came 0.25 s later. But all three replicas had lost their folds: [bug 1741](bugs/bug-1741-takeover-in-a-return-to-one-log.md).
+- **A power cut damaged a run of ids,** as [it may](../docs/ids.md). The node logged an error, and counted the file against its disk. That is now only a warning.
 
 The final reads of the first two runs took four minutes. Raw logs and verifications of a partition with 40 million events of surges wait for one worker each.
+
+On one machine, seed 17105 tried the default policy with `--machines --tls --nodes 4 --surge 1000000`, on eight cores at a load average of 100. No node had room, so none of three surges was spread, which would have failed the run.
+Its time ran out during the final reads, so it has no verdict.
+
+## The release check
+
+It gained a collector with faults of its own, marks, readers' and agencies' tokens, backdated budgets and their stream, the network's answers and a slow machine.
+The history check already had credits, fixed budgets, and the network's listed advertisers. A hit is recorded as a post of one event, so every promise about events covers the collector too.
+
+Each run had five nodes under TLS on eight cores, with disks that lose unsynced writes, and `KESTREL_SPREAD_ABOVE=60000`.
+
+| Seed | Commit | Upgrade from 0.6.0 | Faults and restarts; of the collector | Events | Replays | Longest stop of saving; of fresh answers | Verdict |
+|---|---|---|---|---|---|---|---|
+| 1 | `3b559e66` | No | 3; 3 | 8.6 million | 3 | 0.6 s; 2.7 s | Held, but the checker wrongly expected 200 for a new token |
+| 2 | `4965e846` | Yes | 15; 7 | 5.1 million | 10 | 0.6 s; 3.4 s | Passed |
+| 3 | `9201d6f8` | Yes | 35, of all 21 kinds; 26 | 22.3 million | 24 | 1.5 s; 4.0 s | Passed |
+| 4 | `260e0bb8` | Yes | 17; 9 | 8.7 million | 12 | 0.6 s; 2.2 s | Passed |
+
+The stops leave out the time in which several machines were down. Seed 3 had 11 million comparisons, and checking it took five minutes. No node logged an error in seeds 2 to 4.
+
+**My first version weakened the check, and a planted error showed it.** Browsers shared the light advertisers. Nobody learns when a queued hit is saved, so those hits loosened every lower bound, and a click that was
+taken out of a stream went unnoticed. The other 29 plants were caught. Browsers now have an advertiser of their own. In the record of seed 4, all 30 were caught.
+
+## What no check covers
+
+[The list](../checks/release/promises.md) marks each promise. Only Kestrel's own tests cover these:
+
+- **After a loss:** lost and foreign marks, senders that send again, held invoices, restores, backups and accepted losses. The check shows only that faults lose no mark.
+- **Reads:** `where`, breakdowns by own fields or over time, `distinct=user` and CSV.
+- **Money over time:** midnight, a new currency, expired counts, previews and `undo`. Replays covered minutes, not 90 days.
+- **The collector's limits:** a full or hung queue, new keys, `query` and proxies.
+- **Operation:** how soon a slow machine hands over, even disks, regions, retention, new secrets and certificates, and upgrades from before 0.6.0.
+- **Overload's order:** who is refused first.
+- **Programs:** the Python client, `import`, `export`, `consume`, the shippers, the dashboards and the alerts.
+
+No run of this check saw the default policy spread a partition, or a partition gather by load.
