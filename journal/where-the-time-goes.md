@@ -144,3 +144,32 @@ Two more runs had no profiler:
 ## A third set: fewer handovers
 
 **The question:** past capacity, do handovers for a small lasting loss cost more than they gain? Only separate machines have that steady loss.
+
+In the runs past capacity, most refusals came from archiving that was behind: the largest partition had 1.8 to 3.2 GB of log unarchived. Its leaders had changed dozens of times.
+So `f94ede4c` ran in turn with [a patch](../experiments/fewer_handovers.patch) that asks for a lasting excess of 0.2 over 4 s, in place of 0.1 over 2 s. The machines were family 25 again, and hosts withheld 11 to 14% in the mean.
+
+| In the order of the runs | Patched, 3 million | As it is | Patched, 2.5 million | As it is |
+|---|---|---|---|---|
+| Saved, million/s | 2.78 | 2.91 | 2.52, with a backlog | 2.50 |
+| Freshness, typical; slowest 1%, s | No score | No score | 0.18; 5.2 | 0.23; 1.7 |
+| The generator's lag, s | 2.0 | 4.6 | 0.42 | 0.08 |
+| Half of the logs; 90%; the last, mean ms | 50; 77; 143 | 59; 91; 153 | 45; 62; 96 | 51; 84; 140 |
+| Handovers for lost time, in the whole run | 24 | 35 | 14 | 22 |
+| The largest partition's unarchived log at the end, MiB | 1,754 | 1,949 | 379 | 1,598 |
+| Refused, % | 1.2 | 1.0 | 0.001 | 0.6 |
+| Closed to exact, slowest 1%, s | 44 | 37 | 5.6 | 14 |
+
+The patch makes a third fewer handovers, and the last log was quicker in both pairs. But its p99 was worse in the one pair with a score, and it may slow the answer to a quota or to short slices, which I did not measure.
+**So it does not ship yet.** It also did not keep archiving up at 3 million, so handovers are not the only cause.
+
+## What stands in the way
+
+24 of these machines carry 2 million events/s, save 2.5 with seconds of delay, and save at most 2.9. That is about a quarter of their limit, and an event takes nine times the floor's CPU.
+
+1. **A spread partition's archiving falls behind while its workers idle.** With 1.6 GB or more unarchived, stripes' step workers used 0.1 to 0.3 cores, and a third of all cores were idle. That leaves out workers whose node had lost the lead.
+   A step waits for every stripe's part, and a new leader first rebuilds its fold. With nine stripes, one of them is nearly always slow or new. I infer that, and did not trace a step. Stripes would have to archive at their own pace, and meet only at closings.
+2. **A full leader looks slow** ([bug 1763](bugs/bug-1763-a-full-log-still-moves.md)). It waits 15 to 25% for a core because of its own load, and its handovers feed the first cause. So past capacity the cluster saves less than at it: 2.04 million of 4.
+3. **The largest partition's home is the first loop to fill.** It runs 70 to 80% at 2.5 million, and makes up to half of the tail. Its profile is flat: no function has over 6% of a core.
+4. **Fixed costs.** A node that holds no log is 30% busy with about 50,000 events/s. Tunnels take another 14 to 16 cores, or half as much as all of Kestrel.
+
+Not run: Zipf at 6 million, 48 machines, and twenty minutes. These machines could not have carried the first two.
