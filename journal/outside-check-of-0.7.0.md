@@ -57,6 +57,7 @@ Each run had five nodes under TLS on eight cores, with disks that lose unsynced 
 | 2 | `4965e846` | Yes | 15; 7 | 5.1 million | 10 | 0.6 s; 3.4 s | Passed |
 | 3 | `9201d6f8` | Yes | 35, of all 21 kinds; 26 | 22.3 million | 24 | 1.5 s; 4.0 s | Passed |
 | 4 | `260e0bb8` | Yes | 17; 9 | 8.7 million | 12 | 0.6 s; 2.2 s | Passed |
+| 5 | `153c25b2` | Yes | 15; 7 | 10.6 million | 4 | 0.6 s; 1.2 s | Passed |
 
 The stops leave out the time in which several machines were down. Seed 3 had 11 million comparisons, and checking it took five minutes. No node logged an error in seeds 2 to 4.
 
