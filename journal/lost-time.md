@@ -280,3 +280,5 @@ and [1763](bugs/bug-1763-a-full-log-still-moves.md), which is open.
 
 **Fleet seed 77017 failed at `4965e846`:** one node led four of eight logs, where the check allows three. Two of the three zones had one machine each, so those followed all eight logs, and the third zone's two led seven.
 By placement's weights the four nodes carry 300, 300, 315 and 370 thousand events/s, so the load is even. The check counts only leaders. It was left as it is, and can fail on such zones.
+
+At `6b029719`, 1,760 new plain seeds of the simulator passed (from 310000), and 480 spread ones (from 320000). Of 320 seeds of the fleet, **330203 failed** that same check: one node led four of seven logs. I did not trace whether its load was even.

@@ -210,3 +210,15 @@ A model that wrote none of the first three read them.
 |---|---|---|
 | `test_a_dead_stripe_shows_in_the_summary…` | It waited for both stripes to share the three idle nodes of six. Placement now spreads them over all six. | It has nine nodes, and kills two of each stripe. The assertions are the same. |
 | `test_a_duty_that_outlives_the_leadership…` | It looked 50 ms after a deposed leader woke. The plan hands the log back at the next heartbeat, which other changes had moved to before that. | It looks 2 ms after the node has stopped leading, and still fails without its fix. |
+
+## A second reading of the last changes
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| The two set-ups above, the audit's samples, the two assertions on placement, and `checks/history/surges.py` | **As strict,** or stricter |
+| The dating test in `test_referrals.py` | Stricter against ages that are too young, and **looser** otherwise. Nothing in that file notices if `Referral.lags` is always false. |
+| `test_the_slowest_hands_over…` in `fa775615` | **Partly looser.** It dropped seed 1, and its time without handovers fell from 15 s to 10. Both should be restored. |
+
+The expected failures of bugs 1701 and 1702 came after that reading.
