@@ -221,4 +221,4 @@ A model that wrote none of them read these.
 | The dating test in `test_referrals.py` | Stricter against ages that are too young, and **looser** otherwise. Nothing in that file notices if `Referral.lags` is always false. |
 | `test_the_slowest_hands_over…` in `fa775615` | **Partly looser.** It dropped seed 1, and its time without handovers fell from 15 s to 10. Both should be restored. |
 
-The expected failures of bugs 1701 and 1702 came after that reading.
+Another reader found that the first expected failures of bugs 1701 and 1702 skipped the checks that follow them, and so could hide a loss. As it advised, they now come after all checks.

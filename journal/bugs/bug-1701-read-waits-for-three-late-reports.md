@@ -13,4 +13,4 @@ I infer that the read also waited for that third report, and did not trace why.
 
 ## Test
 
-That test is expected to fail for this seed, with this one error only. A broken promise still fails it.
+For this seed, one of the three final reads may go unanswered. All other checks still run and pass, and the test then counts as an expected failure. The times above come from a repeat with prints.

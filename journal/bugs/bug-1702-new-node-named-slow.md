@@ -1,6 +1,6 @@
 # Bug 1702: a new node that is slow for a moment is named slow for 80 s
 
-**Open.** No answer was wrong. It is of the kind of [bug 1763](bug-1763-a-full-log-still-moves.md).
+**Open.** That run ended before its totals were checked. It is of the kind of [bug 1763](bug-1763-a-full-log-still-moves.md).
 
 ## How it showed
 
@@ -8,9 +8,9 @@
 
 ## Cause
 
-By the logs, the new node took the lead of four logs while it built the folds of 18. It lost time, and handed all four on within 2 s. That is a failed trial, and a node reports itself slow for as long as one counts, which is 80 s.
+By the logs, the new node took the lead of four logs while it built 15 folds. It lost time, and handed all four on within 2 s. That is a failed trial, and a node reports itself slow for as long as one counts, which by the code is 80 s.
 The status itself was not recorded. A trial probably should not count while the node is still building folds.
 
 ## Test
 
-That test is expected to fail if its only warnings name slow processors. Nothing provokes the bug on purpose yet.
+If its only warnings name that node's processor, the test waits a minute longer for health, runs all its checks, and then counts as an expected failure. Nothing provokes the bug on purpose yet.

@@ -26,7 +26,10 @@ def settles(cluster):
 
 
 def test_a_new_node_gets_work_and_a_drained_one_can_be_removed(start_cluster):
-    cluster = start_cluster(*QUICK)
+    def is_healthy():
+        return cluster.status()["state"] == "healthy"
+
+    cluster, is_named_slow = start_cluster(*QUICK), False
     with Traffic(cluster) as traffic:
         traffic.backfill()
         refused = cluster.cli("cluster", "remove", "n0")
@@ -40,13 +43,15 @@ def test_a_new_node_gets_work_and_a_drained_one_can_be_removed(start_cluster):
         wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n0").status == 200, "the removal")
         traffic.flows()
         try:
-            wait_until(lambda: cluster.status()["state"] == "healthy", "a healthy cluster")
+            wait_until(is_healthy, "a healthy cluster")
         except TimeoutError:
             faults = [each["what"] for each in cluster.status()["problems"] if each["severity"] != "notice"]
-            if faults and all("has a slow processor" in what for what in faults):
-                pytest.xfail("bug 1702: a new node that was slow for a moment is named slow for 80 s")
-            raise
+            if not (is_named_slow := faults and all("n3 has a slow processor" in what for what in faults)):
+                raise
+            wait_until(is_healthy, "the new node to be trusted again")
         assert [node["name"] for node in cluster.status()["nodes"]] == ["n1", "n2", "n3"]
+    if is_named_slow:
+        pytest.xfail("bug 1702: a new node that was slow for a moment is named slow for 80 s")
 
 
 def test_draining_one_of_three_keeps_its_copies_and_says_why(start_cluster):

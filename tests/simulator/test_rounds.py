@@ -15,7 +15,7 @@ from kestrel.partition.intake import Submission
 from kestrel.partition.submit import Part
 from kestrel.stripes import adding, gathering, reporting
 from tests.simulator.analyst import Analyst
-from tests.simulator.checking import Broken
+from tests.simulator.checking import require
 from tests.simulator.process import Session
 from tests.simulator.run import simulate
 from tests.simulator.serving import Poller
@@ -188,16 +188,20 @@ def test_a_late_answer_that_was_counted_under_earlier_rules_is_not_logged():
 
 
 @pytest.mark.parametrize("seed", [3, 4])
-def test_the_promises_hold_while_reports_are_late_at_random_and_rules_change(seed):
-    chance = random.Random(seed)
+def test_the_promises_hold_while_reports_are_late_at_random_and_rules_change(seed, monkeypatch):
+    def require_all_but_one_read(condition, promise, *facts):
+        if not (condition or unanswered) and seed == 4 and promise == "a healed cluster did not answer":
+            unanswered.append(promise)
+        else:
+            require(condition, promise, *facts)
+
+    chance, unanswered = random.Random(seed), []
+    monkeypatch.setattr("tests.simulator.run.require", require_all_but_one_read)
     with delaying(SimpleNamespace(get=lambda *_: chance.choice([0, 0, 0, 0.2, 0.6]))):
-        try:
-            seen = simulate(seed, changing_rules if seed % 2 else None, serving=True, spread=True).oracle.seen
-        except Broken as error:
-            if seed == 4 and "a healed cluster did not answer" in str(error):
-                pytest.xfail("bug 1701: a read waits for three late reports in a row")
-            raise
+        seen = simulate(seed, changing_rules if seed % 2 else None, serving=True, spread=True).oracle.seen
     assert seen["gathered events"] and seen["Passed"]
+    if unanswered:
+        pytest.xfail("bug 1701: a read waits for three late reports in a row")
 
 
 @pytest.mark.parametrize("worker", ["quick", "hung", "killed"])
