@@ -222,3 +222,9 @@ A model that wrote none of them read these.
 | `test_the_slowest_hands_over…` in `fa775615` | **Partly looser.** It dropped seed 1, and its time without handovers fell from 15 s to 10. Both should be restored. |
 
 Another reader found that the first expected failures of bugs 1701 and 1702 skipped the checks that follow them, and so could hide a loss. As it advised, they now come after all checks.
+
+## A gateway that woke before one stripe's takeover
+
+`test_a_gateway_exposes_the_loss_of_what_it_acknowledged[after it]` once saw no alarm, on spread partitions. It takes one saved event as proof of the takeover, but that proves it for one log only.
+In the logs, one stripe never got a new leader. I infer that the gateway woke first and witnessed its position, so that the stripe rightly waited, as in the test's other case. The status was not recorded, and I did not reproduce it.
+The test now waits for every log's leader before it wakes the gateway. Its assertions are the same. Nobody else has read this change.

@@ -33,6 +33,12 @@ def put_back(cluster, copies):
     cluster.restart(0, 1, 2)
 
 
+def are_all_led(status):
+    (home,) = status["partitions"]
+    logs = home, *home.get("stripes", ())
+    return all(any(each["state"] == "leader" for each in log["replicas"]) for log in logs)
+
+
 @pytest.mark.parametrize("in_time", [True, False], ids=["before the takeover", "after it"])
 def test_a_gateway_exposes_the_loss_of_what_it_acknowledged(start_cluster, tmp_path, in_time):
     with Etcd(tmp_path / "etcd", 1) as etcd:
@@ -59,6 +65,7 @@ def test_a_gateway_exposes_the_loss_of_what_it_acknowledged(start_cluster, tmp_p
             advice(cluster, "the disks are outdated")
         else:
             wait_until(lambda: cluster.send([event("third")], node=0).status == 200, "a takeover")
+            wait_until(lambda: are_all_led(cluster.status(0)), "the takeovers of any stripes")
             cluster.resume(gateway)
             send("fourth")
             wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
