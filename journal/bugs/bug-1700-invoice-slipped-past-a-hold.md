@@ -19,7 +19,6 @@ The invoice first asks whether the journal has been read, and then looks at the 
 
 `tests/backup/test_holds.py` lets the reading end before each of the two looks.
 
-## What is left
+## What was left
 
-A second reader found that the holds are not looked at again after the draft. So a hold that is placed during a draft, by a sender's mark or a new loss, stops only the next invoice.
-The test would not notice if `billing/leader.py` stopped passing `lost_until`.
+A second reader found that the holds were not looked at again after the draft. That is [bug 1840](bug-1840-hold-missed-a-draft.md).

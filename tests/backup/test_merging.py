@@ -52,11 +52,11 @@ async def test_a_loss_holds_one_partition_once_however_many_report_it():
     view = Store()
     for _ in range(3):
         await holds.place(view, 1, "term 2", "events are lost")
-    await holds.require_none(view, 0)
+    await holds.require_none(view, 0, 0)
     with pytest.raises(Conflict, match=r"events are lost.*kestrel cluster confirm"):
-        await holds.require_none(view, 1)
+        await holds.require_none(view, 1, 0)
     assert await holds.release(view) == (holds.Hold(1, "term 2", "events are lost"),)
     await holds.place(view, 1, "term 2", "events are lost")
-    await holds.require_none(view, 1)
+    await holds.require_none(view, 1, 0)
     await holds.place(view, 1, "term 5", "more are lost")
     assert [each.key for each in holds.known(view)] == ["term 5"]

@@ -241,8 +241,7 @@ class Clerk:
             if issued := await self._read(partition, request.advertiser, *look):
                 return Booking(None, issued)
             if not request.dry_run:
-                lost_until = partition.lost_until if self._node.config.archive else 0
-                await holds.require_none(self._node.view, request.partition, lost_until)
+                await self._require_unheld(partition, for_invoice=True)
             if partition.timeline.frozen() and partition.timeline.archived < partition.timeline.switched:
                 await partition.archive_all_written()  # Only a step shows which late events a loss has given up.
             await await_deferred(partition)
@@ -260,8 +259,8 @@ class Clerk:
                 booking = await read_files(self._node, partition, lane, files, *job)
             except NeedsArchives:
                 return await attempt(with_archives=True)
-            await _pin(partition, [epochs[number] for number in booking.unpinned])
-            return booking if await self._book(partition, booking) and booking.answer else None
+            await self._pin(partition, [epochs[number] for number in booking.unpinned])
+            return booking if await self._book(partition, booking, for_invoice=True) and booking.answer else None
 
         booking = await self._write(request.advertiser, attempt)
         if not booking.is_dry_run:
@@ -326,10 +325,40 @@ class Clerk:
                     return booking
         raise contended(advertiser)
 
-    async def _book(self, partition: Home, booking: Booking) -> bool:
-        if booking.record and self._node.config.archive:
-            await holds.require_journal_read(self._node.view, partition.number, partition.lost_until)
-        return booking.record is None or await book(self._node, partition, booking.record)
+    async def _book(self, partition: Home, booking: Booking, *, for_invoice: bool = False) -> bool:
+        if booking.record is None:
+            return True
+        if booking.record.files:  # So that a request which is refused again and again leaves no copies.
+            await self._require_unheld(partition, for_invoice=for_invoice)
+        record = await _with_spread_files(self._node, partition, booking.record)
+        return await self._propose(partition, record, for_invoice=for_invoice)
+
+    async def _pin(self, partition: Home, epochs: list[Epoch]) -> None:
+        """Many in a record, since a month of hourly rules has 720."""
+        waiting, refused = {epoch_key(epoch.number): encode(epoch) for epoch in epochs}, 0
+        while True:
+            books = books_of(partition.timeline, SHARED)
+            if not (waiting := {key: value for key, value in waiting.items() if books.entries.get(key) != value}):
+                return
+            (key, value), *rest = waiting.items()
+            sizes = accumulate(len(each) for _, each in rest)
+            more = dict(entry for entry, size in zip(rest, sizes, strict=True) if size <= _PINNED_BYTES)
+            if await self._propose(partition, Book(SHARED, books.version, key, value, more=more), for_invoice=True):
+                waiting = dict(rest[len(more) :])
+            elif (refused := refused + 1) == ATTEMPTS:
+                raise contended(SHARED)
+
+    async def _propose(self, partition: Home, record: Book, *, for_invoice: bool) -> bool:
+        """Every record of a client's request goes through here. Nothing may be awaited between the two lines."""
+        await self._require_unheld(partition, for_invoice=for_invoice)
+        return await partition.propose(record)
+
+    async def _require_unheld(self, partition: Home, *, for_invoice: bool) -> None:
+        """A hold stops only invoices, since the operator repeats lost rates and credits before releasing it."""
+        require = holds.require_none if for_invoice else holds.require_journal_read
+        checked = None
+        while checked != (lost_until := partition.lost_until if self._node.config.archive else 0):
+            await require(self._node.view, partition.number, checked := lost_until)
 
     async def _require_records(self, partition: Home, advertiser: str, invoice: str) -> None:
         """Events that were sent again have other positions, so a recount up to the invoice's would miss them."""
@@ -408,10 +437,14 @@ class Clerk:
 
 
 async def book(node: Host, partition: Home, record: Book) -> bool:
-    if record.files:
-        files = await node.files.spread_or_delete(record.files, partition.replica.route.nodes)
-        record = replace(record, files=tuple(files))
-    return await partition.propose(record)
+    """Also while the partition is held."""
+    return await partition.propose(await _with_spread_files(node, partition, record))
+
+
+async def _with_spread_files(node: Host, partition: Home, record: Book) -> Book:
+    if not record.files:
+        return record
+    return replace(record, files=await node.files.spread_or_delete(record.files, partition.replica.route.nodes))
 
 
 def lane_of(partition: Home, advertiser: str, more_bytes: int = 0) -> Lane:
@@ -421,22 +454,6 @@ def lane_of(partition: Home, advertiser: str, more_bytes: int = 0) -> Lane:
 def _now(partition: Home) -> int:
     """Log time trails by up to a tick, and rates set just after a minute has begun must not reach back into it."""
     return partition.timeline.time + min(partition.age_ms() or 0, limits.STALE_AFTER_MS)
-
-
-async def _pin(partition: Home, epochs: list[Epoch]) -> None:
-    """Many in a record, since a month of hourly rules has 720."""
-    waiting, refused = {epoch_key(epoch.number): encode(epoch) for epoch in epochs}, 0
-    while True:
-        books = books_of(partition.timeline, SHARED)
-        if not (waiting := {key: value for key, value in waiting.items() if books.entries.get(key) != value}):
-            return
-        (key, value), *rest = waiting.items()
-        sizes = accumulate(len(each) for _, each in rest)
-        more = dict(entry for entry, size in zip(rest, sizes, strict=True) if size <= _PINNED_BYTES)
-        if await partition.propose(Book(SHARED, books.version, key, value, more=more)):
-            waiting = dict(rest[len(more) :])
-        elif (refused := refused + 1) == ATTEMPTS:
-            raise contended(SHARED)
 
 
 def contended(advertiser: str) -> Unavailable:

@@ -71,8 +71,8 @@ async def release(view: ClusterView) -> tuple[Hold, ...]:
             return holds.held
 
 
-async def require_none(view: ClusterView, partition: int, lost_until: int = 0) -> None:
-    """Raises unless the partition may issue invoices. Give `lost_until` if it has a journal.
+async def require_none(view: ClusterView, partition: int, lost_until: int) -> None:
+    """Raises unless the partition may issue invoices. `lost_until` is 0 if it has no journal.
 
     Reading the journal may place a hold, so the holds are looked at only once that is done.
     """
