@@ -137,3 +137,15 @@ def test_no_step_of_log_time_makes_a_standbys_update_seem_younger_than_it_is(gai
         assert now - began + dated.watermark.age_ms / 1000 >= now - 9.95 - gained_ms / 1000 - 1e-9
         assert now < 11 or not goes_on
     assert taken or step_ms or now > 11
+
+
+@pytest.mark.parametrize(("behind_s", "is_dropped"), [(0.0, False), (0.15, False), (0.25, True), (0.5, True)])
+def test_a_standby_that_answers_but_falls_behind_is_dropped_before_its_referral_ends(behind_s, is_dropped):
+    referral, now = referrals.Referral("n0", "n1", Watermark(5, 1000, 0, 0, 50), 10.0, 10.01), 10.51
+    mark, taker = Watermark(6, 1500 - round(1000 * behind_s), 0, 0, None), Mock(_wary_until={})
+    update = Update(mark, None, {}, [], [], [], [], [], [], False, True)
+    with patch.object(rounds, "uptime", lambda: now):
+        rounds.Rounds._take_from_standby(taker, None, None, referral, Fetched(0, update, goes_on=True))
+    assert not referral.has_ended(now)
+    assert taker._take_update.call_args.args[-1] is not is_dropped
+    assert ("n0" in taker._wary_until) is is_dropped
