@@ -218,7 +218,7 @@ A model that wrote none of them read these.
 | Change | Verdict |
 |---|---|
 | The two set-ups above, the audit's samples, the two assertions on placement, and `checks/history/surges.py` | **As strict,** or stricter |
-| The dating test in `test_referrals.py` | Stricter against ages that are too young, and **looser** otherwise. Nothing in that file notices if `Referral.lags` is always false. |
+| The dating test in `test_referrals.py` | Stricter against ages that are too young, and **looser** otherwise. Nothing in that file noticed if `Referral.lags` was always false. `test_a_standby_that_answers_but_falls_behind…` was added, and two of its four cases then fail. |
 | `test_the_slowest_hands_over…` in `fa775615` | **Partly looser.** It dropped seed 1, and its time without handovers fell from 15 s to 10. Both should be restored. |
 
 Another reader found that the first expected failures of bugs 1701 and 1702 skipped the checks that follow them, and so could hide a loss. As it advised, they now come after all checks.
@@ -227,4 +227,7 @@ Another reader found that the first expected failures of bugs 1701 and 1702 skip
 
 `test_a_gateway_exposes_the_loss_of_what_it_acknowledged[after it]` once saw no alarm, on spread partitions. It takes one saved event as proof of the takeover, but that proves it for one log only.
 In the logs, one stripe never got a new leader. I infer that the gateway woke first and witnessed its position, so that the stripe rightly waited, as in the test's other case. The status was not recorded, and I did not reproduce it.
-The test now waits for every log's leader before it wakes the gateway. Its assertions are the same. Nobody else has read this change.
+The test now waits for every log's leader before it wakes the gateway. Its assertions are the same.
+
+A model that did not write the change (`7432c191`) found it **as strict** in what the case is named for. It only adds a wait, which fails the test if a log gets no leader. The gateway is still paused through every takeover, and must still raise the alarm.
+That reader did not reproduce the failure either. One order is no longer reached by chance, and no test has it: a gateway that wakes after some of a partition's takeovers and before the others.

@@ -1,6 +1,6 @@
 # Bug 1710: a surge whose senders wait out each refusal was not spread
 
-**Open.** It costs time, and no answer was wrong. It was seen in one run, and has no test.
+**Open.** It costs time, and no answer was wrong. It was seen in one run.
 
 ## How it showed
 
@@ -14,6 +14,11 @@ This comes from reading the code. `SurgeLimit` keeps the log's queue short, and 
 `need_of` weighs a log more only once it refuses a third of its events, and ignores refusals while it costs under 0.35 cores.
 
 The run can't prove that. A second cluster shared the machines, and a fault came every 20 s, after which an excess must last 15 times as long.
+
+## Test
+
+`tests/known_bugs/test_1710_patient_surge_is_not_spread.py` gives the coordinator's rule that run's share of refusals, and assumes a leader with half a core. The log is then taken to need 0.54 cores, and is never spread.
+So the rule has that gap. The test does not show that the run fell into it.
 
 ## Next step
 
