@@ -142,7 +142,21 @@ It is just within twice. These are first invoices, so those with budgets also bi
 ## Amounts on the page
 
 The invoice page multiplied each type's count and sum by its prices, in a second copy of `Price.cost`. The cluster now gives those amounts. They come only with `type_amounts=true`, because
-an invoice must read the same before and after an upgrade. The page's live estimates still price counts themselves, in floats: no endpoint prices a window of counts.
+an invoice must read the same before and after an upgrade.
+
+The page's live estimates still price counts themselves. They did so in floats, and could visibly differ from the cluster:
+
+| Case | The cluster | The page | Now |
+|---|---|---|---|
+| One click at 100000000.025. Such amounts are ordinary in rupiah. | 100,000,000.02 | 100,000,000.03 | The same as the cluster |
+| One click at 0.125000000001 | 0.13 | 0.12 | The same |
+| The CSV's `estimated_spend` | All digits | Six places | All digits |
+| 112.00 of clicks under a budget of 100 | Costs 112.00, and bills 100.00 | 112.00. Only the card of budgets said why, and that is hidden once they have ended. | The tile says "before budgets". |
+
+Amounts are now whole numbers of 10^-21, which also removed the clamps that hid a float's leftovers. A test in the browser prices 300 random cases of rates, types and sums with both copies, and demands the same digits.
+A total on the page is still rounded once, while an invoice rounds each line. So the two can differ by half a cent for each line.
+
+The second copy stays. To remove it, every window of every stream would have to carry its amounts, and so leaders would have to read rates for each update, and send all windows again when a price is backdated.
 
 ## Checked by another
 

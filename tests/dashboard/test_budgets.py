@@ -24,6 +24,7 @@ def test_the_page_shows_what_is_left_and_an_invoice_explains_its_total(start_clu
         )
 
     board = dashboard(cluster, "a1")
+    expect(board.page.locator("#tile-spend")).to_contain_text("before budgets")
     rows = board.page.locator("#budgets tbody tr")
     expect(rows.filter(has_text="All campaigns together")).to_contain_text("$500.00$400.00$0.00Open")
     expect(rows.filter(has_text="<i>")).to_contain_text("$100.00$0.00$0.00Ran out")

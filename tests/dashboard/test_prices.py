@@ -1,11 +1,16 @@
 """The estimate and the invoices under dated rates."""
 
+import random
 import re
 from datetime import UTC, datetime
+from decimal import Decimal
 
+import msgspec
 import pytest
 from playwright.sync_api import expect
 
+from kestrel.billing.money import CampaignRates, Rates, TypePrice
+from kestrel.billing.usage import TypeUsage, Usage
 from tests.cluster import wait_until
 from tests.dashboard.pages import DAY, HOUR, MINUTE, QUICK, column, events, minutes_ago, press, save, set_rates
 
@@ -146,3 +151,43 @@ def test_the_estimate_has_the_prices_of_types_and_sums(cluster, dashboard):
     expect(column(board.page, "campaigns", 5)).to_have_text(["$41.00 (1 event without a value)", "$6.00"])
     board.expect_tiles(spend="$47.00")
     board.page.unroute_all(behavior="ignoreErrors")
+
+
+PRICE_ON_THE_PAGE = """async (cases) => {
+  const [{ Account }, { textOf }] = await Promise.all(
+    ["account", "amounts"].map((name) => import(new URL(`static/advertiser/${name}.js`, document.baseURI))),
+  );
+  const priced = async ([rates, campaign, counts]) => {
+    const api = { get: async () => ({ history: [{ from: null, rates, minor_unit: 2 }] }) };
+    const account = new Account(api, "a", { id: "t", kind: "advertiser" });
+    await account.readRates();
+    return textOf(account.pricesAt(0, "USD")(campaign, counts).spend);
+  };
+  return Promise.all(cases.map(priced));
+}"""
+
+
+def test_the_page_prices_any_counts_exactly_as_the_cluster_does(cluster, dashboard):
+    draw, types = random.Random(0), ("impression", "click", "sale", "constructor")
+
+    def number(whole, places):
+        return f"{Decimal(draw.randrange(10 ** draw.randint(0, whole + places))).scaleb(-places):f}"
+
+    def price():
+        return number(15, draw.choice((0, 2, 12)))
+
+    def prices():
+        some = draw.sample(types, draw.randint(0, 3))
+        return {name: TypePrice(draw.choice((None, price())), draw.choice((None, price()))) for name in some}
+
+    def case():
+        own = CampaignRates(draw.choice((None, price())), draw.choice((None, price())), prices())
+        rates = Rates("USD", "UTC", price(), price(), {"own": own}, prices())
+        counts = {name: int(number(15, 0)) for name in types}
+        sums = {name: TypeUsage(counts[name], number(15, 9), 0) for name in draw.sample(types, draw.randint(0, 4))}
+        return rates, draw.choice(("own", "plain")), Usage(counts["impression"], counts["click"], sums)
+
+    cases = [case() for _ in range(300)]
+    given = msgspec.to_builtins([(rates, name, msgspec.structs.asdict(usage)) for rates, name, usage in cases])
+    shown = dashboard(cluster, "anyone").page.evaluate(PRICE_ON_THE_PAGE, given)
+    assert list(map(Decimal, shown)) == [rates.price(name).cost(usage) for rates, name, usage in cases]

@@ -49,10 +49,13 @@ def test_a_block_without_a_replay_shows_its_money(cluster, visit):
     expect(page.locator("#question-stakes")).to_contain_text("-$6.00")
 
 
-def test_half_a_cent_is_rounded_to_even(cluster, dashboard):
-    set_rates(cluster, "half", cpc="0.125")
-    save(cluster, events(1, "half", type="click"))
-    dashboard(cluster, "half").expect_tiles(spend="$0.12")
+@pytest.mark.parametrize(
+    ("cpc", "shown"), [("0.125", "$0.12"), ("0.125000000001", "$0.13"), ("100000000.025", "$100,000,000.02")]
+)
+def test_half_a_cent_is_rounded_to_even(cluster, dashboard, cpc, shown):
+    set_rates(cluster, name := f"half-{cpc}", cpc=cpc)
+    save(cluster, events(1, name, type="click"))
+    dashboard(cluster, name).expect_tiles(spend=shown)
 
 
 def test_rates_that_begin_later_are_not_denied(cluster, dashboard):

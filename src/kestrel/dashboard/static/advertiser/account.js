@@ -1,6 +1,7 @@
 // Whose counts these are, and the rates and time zone that go with them.
 
 import { moneyIn, timesIn } from "../shared/format.js";
+import { costOfCount, costOfSum } from "./amounts.js";
 import { Cursor } from "./cursor.js";
 import { hasCounts, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
@@ -79,7 +80,7 @@ export class Account {
     const owners = answer.history.flatMap(({ rates }) => [rates, ...Object.values(rates.campaigns)]);
     this.hasBudgets = owners.some(({ budgets }) => budgets);
     const rates = history.findLast(({ from }) => !from || from <= answer.next_minute)?.rates ?? null;
-    const known = JSON.stringify([rates, history]);
+    const known = JSON.stringify([rates, history, this.hasBudgets]);
     if (known === this.#known) return false;
     this.#known = known;
     this.rates = rates;
@@ -137,22 +138,25 @@ export class Account {
   }
 
   /**
-   * Gives `price(campaign, counts)` at the rates of that time. That has the unrounded `spend`, its parts in a map
+   * Gives `price(campaign, counts)` at the rates of that time. That has the exact `spend`, its parts in a map
    * `of` each type, and how many events were `missing` a value that is priced. All are 0 without rates in that currency.
+   *
+   * This repeats the cluster's `Price.cost`, and tests/dashboard/test_prices.py compares the two.
    */
   pricesAt(time, currency) {
     const { rates, own } = this.#inForceAt(time) ?? {};
-    if (!rates || rates.currency !== currency) return () => ({ spend: 0, of: new Map(), missing: 0 });
+    if (!rates || rates.currency !== currency) return () => ({ spend: 0n, of: new Map(), missing: 0 });
     return (campaign, { impressions, clicks, types = {} }) => {
       const { cpm, cpc, prices } = own.get(campaign) ?? {};
-      const of = new Map(
-        Object.entries({ impression: (impressions * (cpm ?? rates.cpm)) / 1000, click: clicks * (cpc ?? rates.cpc) }),
-      );
+      const of = new Map([
+        ["impression", costOfCount(impressions, cpm ?? rates.cpm) / 1000n],
+        ["click", costOfCount(clicks, cpc ?? rates.cpc)],
+      ]);
       let missing = 0;
       for (const [type, { each, of_sum: ofSum }] of Object.entries({ ...rates.prices, ...prices })) {
         const typed = Object.hasOwn(types, type) ? types[type] : { count: 0 };
         const count = type === "impression" ? impressions : type === "click" ? clicks : typed.count;
-        of.set(type, (of.get(type) ?? 0) + count * (each ?? 0) + (typed.sum ?? 0) * (ofSum ?? 0));
+        of.set(type, (of.get(type) ?? 0n) + costOfCount(count, each) + costOfSum(typed.sum, ofSum));
         if (Number(ofSum)) missing += typed.missing ?? count;
       }
       return { spend: [...of.values()].reduce((sum, each) => sum + each), of, missing };

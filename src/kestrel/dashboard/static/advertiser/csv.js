@@ -1,6 +1,7 @@
 // Saves what is on screen as CSV.
 
 import { element } from "../shared/dom.js";
+import { textOf } from "./amounts.js";
 import { COUNTS } from "./ledger.js";
 import { clickRate } from "./measures.js";
 import { missingOf, ofType, sumOf, typesIn } from "./types.js";
@@ -56,7 +57,8 @@ export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
   const rows = lines.map(([row, { start, end, kind, version, epoch, incomplete = false }]) => [
     ...[advertiser, row.campaign, time(start), time(end), kind, version, epoch],
     ...COUNTS.map((field) => row[field]),
-    ...[rounded(clickRate(row)), rounded(row.spend), currency, snapshot.as_of, stale],
+    ...[rounded(clickRate(row)), row.spend == null ? null : decimal(textOf(row.spend))],
+    ...[currency, snapshot.as_of, stale],
     ...[localTime(times, start), localTime(times, end), times.zone, account.omittedCurrencies(start, end).join(" ")],
     ...(marked ? [incomplete] : []),
     ...types.map(([, read]) => read(row)),

@@ -16,7 +16,7 @@ const zero = () => ({
   invalid_impressions: 0,
   invalid_clicks: 0,
   byType: new Map(),
-  spend: 0,
+  spend: 0n,
   otherSpend: {},
   missing: 0,
 });
@@ -109,22 +109,21 @@ export class Ledger {
     return this.#priced(sum);
   }
 
-  /** Taking a window's spend away again can leave a speck below zero. */
   #priced(counts) {
-    return { ...counts, spend: this.#account.rates ? Math.max(0, counts.spend) : null };
+    return { ...counts, spend: this.#account.rates ? counts.spend : null };
   }
 
   #withSpend(window) {
     const rows = this.#pricedIn(this.#account.currency, window);
     for (const row of rows.values()) {
       row.byType = byTypeOf(row);
-      for (const [type, each] of row.byType) each.spend = row.of.get(type) ?? 0;
+      for (const [type, each] of row.byType) each.spend = row.of.get(type) ?? 0n;
     }
     for (const currency of this.#account.omittedCurrencies(window.start, window.end)) {
       for (const [name, { spend, of, missing }] of this.#pricedIn(currency, window)) {
         (rows.get(name).otherSpend ??= {})[currency] = spend;
         rows.get(name).missing += missing;
-        for (const [type, each] of rows.get(name).byType) each.otherSpend[currency] = of.get(type) ?? 0;
+        for (const [type, each] of rows.get(name).byType) each.otherSpend[currency] = of.get(type) ?? 0n;
       }
     }
     return rows;
@@ -138,8 +137,8 @@ export class Ledger {
     const correct = (row, right, wrong) => {
       row.spend += right.spend - wrong.spend;
       row.missing += right.missing - wrong.missing;
-      for (const [type, spend] of right.of) row.of.set(type, (row.of.get(type) ?? 0) + spend);
-      for (const [type, spend] of wrong.of) row.of.set(type, (row.of.get(type) ?? 0) - spend);
+      for (const [type, spend] of right.of) row.of.set(type, (row.of.get(type) ?? 0n) + spend);
+      for (const [type, spend] of wrong.of) row.of.set(type, (row.of.get(type) ?? 0n) - spend);
     };
     for (const [name, counts] of apart) correct(rows.get(OTHER), last(name, counts), last(OTHER, counts));
     for (const part of earlier) {

@@ -1,9 +1,7 @@
 // The five figures that the page shows, each worked out from a row's counts and prices.
 
 import { NONE, compact, count, moneyIn, percent, plural, shortPercent } from "../shared/format.js";
-
-/** Less than any currency shows. Adding amounts and taking them away again can leave this much. */
-const SPECK = 1e-6;
+import { roughly, textOf } from "./amounts.js";
 
 export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / impressions : null);
 
@@ -13,23 +11,23 @@ export function measuresFor(account) {
     return account.pricedFrom ? `rates begin on ${account.times.full(account.pricedFrom)}` : "no rates are set";
   };
   const formats = {};
-  /** Rounds as invoices do. Cutting off a float's last digits lets an exact half be seen as one. */
+  /** Rounds as invoices do. */
   const money = ([currency, amount]) => {
     const digits = account.digitsIn(currency);
     const style = { roundingMode: "halfEven", minimumFractionDigits: digits, maximumFractionDigits: digits };
-    return (formats[`${currency} ${digits}`] ??= moneyIn(currency, style))(amount.toFixed(9));
+    return (formats[`${currency} ${digits}`] ??= moneyIn(currency, style))(textOf(amount));
   };
   /** One for each currency in which something was spent. They are never added. */
   const amounts = ({ spend, otherSpend = {} }) => {
     if (spend == null) return [NONE];
-    const spent = Object.entries({ [account.currency]: spend, ...otherSpend }).filter(([, amount]) => amount > SPECK);
-    return (spent.length ? spent : [[account.currency, 0]]).map(money);
+    const spent = Object.entries({ [account.currency]: spend, ...otherSpend }).filter(([, amount]) => amount);
+    return (spent.length ? spent : [[account.currency, 0n]]).map(money);
   };
   const unvalued = ({ missing }) => `${plural(missing, "event")} without a value`;
   const estimate = (row) => {
     const further = row ? amounts(row).slice(1) : [];
     const note = further.length ? `and ${further.join(" and ")}; estimates` : "an estimate; invoices are final";
-    return row?.missing ? `${note}; ${unvalued(row)}` : note;
+    return [account.hasBudgets && "before budgets", note, row?.missing && unvalued(row)].filter(Boolean).join("; ");
   };
   const counted = { show: count, tick: compact, whole: true };
   return [
@@ -56,7 +54,7 @@ export function measuresFor(account) {
       show: (_, row) => amounts(row).join(" + ") + (row.missing ? ` (${unvalued(row)})` : ""),
       headline: (_, row) => amounts(row)[0],
       tick: (amount) => account.shortMoney(amount),
-      value: (row) => row.spend,
+      value: (row) => roughly(row.spend),
       note: (row) => (account.rates ? estimate(row) : noRates()),
     },
   ];

@@ -3,6 +3,7 @@
 import { button, byId, foreign } from "../shared/dom.js";
 import { NONE, compact, count, exactly } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
+import { billionthsOf } from "./amounts.js";
 
 export const EMPTY_SUM = "0.000000";
 const BUILT_IN = { impression: "impressions", click: "clicks" };
@@ -14,15 +15,9 @@ export const noEvents = () => ({
   valued: 0,
   summed: 0,
   billionths: 0n,
-  spend: 0,
+  spend: 0n,
   otherSpend: {},
 });
-
-/** A sum has six to nine places. */
-function billionthsOf(sum) {
-  const [whole, fraction = ""] = sum.split(".");
-  return BigInt(whole + fraction.padEnd(9, "0"));
-}
 
 /** A map from each type that has events in counts of the API, impressions and clicks among them. */
 export function byTypeOf(counts) {
@@ -40,9 +35,9 @@ export function byTypeOf(counts) {
 }
 
 export function addSpend(sum, { spend, otherSpend }, sign) {
-  sum.spend += sign * spend;
+  sum.spend += BigInt(sign) * spend;
   for (const currency in otherSpend) {
-    sum.otherSpend[currency] = (sum.otherSpend[currency] ?? 0) + sign * otherSpend[currency];
+    sum.otherSpend[currency] = (sum.otherSpend[currency] ?? 0n) + BigInt(sign) * otherSpend[currency];
   }
 }
 
@@ -112,7 +107,7 @@ export class Types {
   /** Only an advertiser with added or summed types sees the table. `totals` is null while they are not known. */
   show(totals) {
     byId("types-card").hidden = !totals || !typesIn([totals]).length;
-    const priced = (each) => (totals.spend == null ? null : Math.max(0, each.spend));
+    const priced = (each) => (totals.spend == null ? null : each.spend);
     this.#table.show(totals && [...totals.byType].map(([type, each]) => ({ ...each, type, spend: priced(each) })));
   }
 }
