@@ -4,11 +4,13 @@ import asyncio
 import errno
 import os
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from kestrel.client import AsyncClient, Client
+from kestrel.client.diskqueue import DiskBacklog
 from tests.client.fake_gateway import event
 
 NOWHERE = "http://127.0.0.1:1"
@@ -61,6 +63,18 @@ def test_the_blocking_put_waits_for_its_sync(tmp_path, disk):
         kept = list(threads.map(put, range(40)))
         sender.close(timeout=0)
     assert all(kept)
+
+
+def test_the_folder_is_synced_only_for_a_new_file(tmp_path, disk):
+    backlog, syncs = DiskBacklog(16, tmp_path / "queue", Counter()), []
+    for number in range(9):
+        before = disk.syncs
+        backlog.add(b'{"e%d"}' % number)
+        backlog.syncer()()
+        assert disk.has(number)
+        syncs.append(disk.syncs - before)
+    backlog.close()
+    assert syncs == [3, 1, 1, 2, 1, 1, 2, 1, 1]
 
 
 async def test_a_failed_sync_fails_every_put_that_waited_for_it(tmp_path, monkeypatch):

@@ -78,7 +78,8 @@ class DiskBacklog(Backlog):
         self._directory = directory
         self._file: int | None = None
         self._path_filling = directory
-        self._unsynced: set[Path] = {folder.parent for folder in [directory, *made]}
+        self._unsynced: set[Path] = {directory, *(folder.parent for folder in [directory, *made])}
+        """A folder is among them only if it has a new name, since each sync waits for the disk."""
         self._failed_syncs: set[Path] = set()
         """Also those of a sync that has not ended yet."""
         self._lock = os.open(directory, os.O_RDONLY)
@@ -140,6 +141,7 @@ class DiskBacklog(Backlog):
             if self._file is None:
                 self._path_filling = self._path(batch)
                 self._need(batch, {self._path_filling})
+                self._unsynced.add(self._directory)
                 self._file = os.open(self._path_filling, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
                 line = HEADER + line
             self._unsynced.add(self._path_filling)
@@ -185,7 +187,7 @@ class DiskBacklog(Backlog):
         self._failed_syncs = paths
 
         def sync() -> None:
-            for path in [*paths, self._directory]:
+            for path in paths:
                 with suppress(FileNotFoundError):  # Delivered in the meantime.
                     sync_path(path)
             self._failed_syncs = set()
