@@ -110,7 +110,14 @@ It saved 399,800 events/s for 120 s beside a replay, and every count was right.
 
 So the readers have no cost that shows. The second worst day is worked out from the printed percentiles. The first was also the measuring process's first request, which imports aiohttp and
 opened eleven TLS connections. After three restarts of an idle cluster, that import and one connection took 0.14 s, and the first day itself 0.06 to 0.09 s. The benchmark now connects beforehand,
-but was not run again at this load.
+and a later run of the same command gave these. It was stopped while it checked the counts, so it has no figures for the other streams.
+
+| In s | The first | p50 | p99 | Worst |
+|---|---|---|---|---|
+| The network's stream, ten readers | | 0.13 | 0.21 | 0.26 |
+| A day by minute, 28 times | 0.195 | 0.05 | | 0.10 after the first |
+| 90 days by day | 0.05 | 0.05 | | 0.09 |
+| The same, with the top 100 | 0.31 | 0.15 | | 0.30 after the first |
 
 ## Under faults
 
@@ -153,4 +160,7 @@ The block's new entry needs no format number. Release 0.6.0 looks up totals only
 
 Its times are any milliseconds. Its date formats can cut them to minutes, but that is easy to get wrong in each panel, and would drop the present minute.
 Rounding silently would hide mistakes from programs that bill. So `align=true` asks for it. The board's queries are tested against a cluster with a reader's
-token, and its one JSONata selector was run by hand. It has not been opened in Grafana.
+token, and its one JSONata selector was run by hand.
+
+**It has not been opened in Grafana.** Neither Debian 12 nor the copy of conda-forge at hand has Grafana, so its plugin Infinity was not tried either. The test fills in the board's variables,
+sends each panel's query, and finds each panel's columns in the answer. It can't show that Grafana imports the file, that Infinity reads those columns' types and the selector as intended, or how the panels look.

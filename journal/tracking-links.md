@@ -42,6 +42,34 @@ One worker on one core, which also sends the events on. wrk kept 64 connections 
 - Collecting garbage less often gained nothing: 72 and 85 µs of user time, against 65 and 83.
 - Hits that arrive during a sync share the next one. Their writes are not joined, since the profile gave those about 1%.
 
+### A second look, for margin
+
+On a Xeon, two runs of six had missed the aim. Where a worker's time went, at about 70 µs of CPU time for a hit:
+
+| Stage | Measured |
+|---|---|
+| Checking the ticket and making the event | 20 µs. Alone, with warm caches, it takes 13. |
+| Writing its line to the queue | 5 µs |
+| Reading the queue back, to send it | 1.5 µs, and at most 1.5 ms at once |
+| The kernel, in all stages | 18% of the CPU time |
+| Collecting garbage | Under 1 ms in 2 s. I had guessed that full collections made the p99, but none ran. |
+| Waiting for the disk | Two syncs for every 32 hits, of 0.3 ms each and up to 9.5 ms. The core was idle for a sixth of the time. |
+
+No function had over a tenth of the Python samples. But the second of those syncs was the queue's folder, which changes only with a new file, about 20 times a second.
+It is now synced only then, for every sender with a disk queue. Both versions and nginx ran in turn on one core, for 4 s each, with the counts checked. Other work kept the host and its disk busy:
+
+| Connections | Before: hits a second; p99 in ms | After | nginx |
+|---|---|---|---|
+| 64 | 11,900; 12.3 | 12,500; 10.3 | 96,500; 1.1 |
+| 64 | 12,100; 9.6 | 13,500; 9.3 | 87,300; 1.2 |
+| 64 | 13,200; 9.2 | 15,000; 8.4 | 91,000; 1.2 |
+| 128 | 12,500; 105 | 15,700; 15.2 | 96,800; 2.1 |
+| 128 | 15,600; 15.0 | 16,500; 14.1 | 96,500; 2.2 |
+| 128 | 13,700; 19.4 | 16,900; 13.0 | 86,600; 2.3 |
+
+That gains 14% on average, and all six runs meet the aim. wrk sends a hit as soon as the last is answered, so the median is the connections divided by the rate, and the p99 about twice that.
+A disk that stalls still shows in the p99, since each answer waits for a sync. What is left is the interpreter, with 62% of the CPU time.
+
 ## Failures
 
 - A sync that hangs would hold every click. After 2 s the waiting hits are answered as not queued, so visitors still reach the advertiser.
