@@ -8,11 +8,12 @@ import subprocess
 import sys
 import threading
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.errors import Damaged, Unavailable, Unreadable
+from kestrel.files.transfer import Transfers, Urgency
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.python import Threads
 from kestrel.storage import disk
@@ -271,3 +272,16 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
 print(len(pyarrow.DictionaryArray.from_arrays(numpy.zeros(2, "i4"), pyarrow.array(["a"]))))
 """
     assert subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stdout == "2\n"
+
+
+async def test_a_repair_logs_once_why_the_copy_that_is_here_is_of_no_use(caplog, monkeypatch):
+    ref, copies = Mock(), AsyncMock()
+    ref.name = "0/a.parquet"
+    copies.intact.side_effect = UnreadableFile(ref.name, "Permission denied")
+    transfers = Transfers(Mock(), copies)
+    monkeypatch.setattr(transfers, "download", AsyncMock(side_effect=Unavailable("no copy is left")))
+    for _ in range(3):
+        with pytest.raises(Unavailable, match="no copy is left"):
+            await transfers.ensure(ref, Urgency.REPAIR)
+    (message,) = caplog.messages
+    assert "0/a.parquet can't be read: Permission denied" in message

@@ -294,7 +294,8 @@ def about_copies(partition: int, short: Shortfall, replica_is_down: bool = False
             "critical",
             subject,
             f"every copy of {short.lost:,} files is lost: {_some(short.lost_names, short.lost)}",
-            "Put a copy back into `files/` on any of its holders, or into the bucket, from an old disk or a backup. "
+            "Put a copy back from an old disk or a backup: into the bucket, or into `files/` on a node whose /healthz "
+            "says that it lacks files. That node's user must be able to read it. "
             "Blocks and indexes are rebuilt. If an archive is gone for good, its own line says how to give it up.",
         )
     if short.cut_off:

@@ -43,6 +43,7 @@ log = logging.getLogger(__name__)
 CHUNK_TIMEOUT_S = 5.0
 LAST_RESORT_TIMEOUT_S = 60.0
 """For a source that has lately timed out. It is asked last, and may be slow rather than dead."""
+_MOST_UNREADABLE_LOGGED = 1000
 REPAIR_BYTES_PER_S = 4 * MIB
 """Each repair waits for the background budget no longer than it would take at this rate."""
 UNPACED_BYTES = 3 * CHUNK_BYTES
@@ -139,6 +140,8 @@ class Transfers:
         """Apart from the others, so that a bucket that hangs holds up no copy that closing needs."""
         self._silent: dict[str, float] = {}
         self._verified: dict[str, float] = {}
+        self._unreadable: set[str] = set()
+        """The files that were logged as such. Their repair is tried every few seconds."""
         self._window = Window()
         node.network.handle(ReadChunk, self._serve)
         node.network.handle(ReadFiles, self._serve_small)
@@ -181,9 +184,13 @@ class Transfers:
 
     async def ensure(self, ref: FileRef, urgency: Urgency, source: str = "") -> bool:
         """`download`, unless the local copy proves intact. Returns whether it had to."""
-        with contextlib.suppress(UnreadableFile):
+        try:
             if await self._copies.intact(ref, partial(self.pace, urgency)):
                 return False
+        except UnreadableFile as error:
+            if ref.name not in self._unreadable and len(self._unreadable) < _MOST_UNREADABLE_LOGGED:
+                self._unreadable.add(ref.name)
+                log.warning("%s. Check its owner and the disk; another copy replaces it, if one is left", error)
         await self.download(ref, urgency, source)
         return True
 
