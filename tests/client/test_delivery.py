@@ -13,6 +13,7 @@ from kestrel.client import Access, AsyncClient, Denied, Undelivered
 from kestrel.client.backoff import FIRST_S, LONGEST_S, Backoff
 from kestrel.client.delivery import Parcel, encode_event
 from kestrel.client.gateways import FIRST_REST_S, Gateways
+from kestrel.client.transport import Request
 from kestrel.errors import Conflict, Invalid, Unavailable
 from tests.client.fake_gateway import FakeGateway, event
 
@@ -64,6 +65,17 @@ async def test_a_wrong_address_fails_without_waiting_for_the_timeout(nobody):
         with pytest.raises(Undelivered, match="can't connect") as caught:
             await client.send([event(1)])
     assert [json.loads(each) for each in caught.value.events] == [event(1)]
+
+
+async def test_a_dead_gateway_does_not_hide_that_another_one_answered(nobody):
+    async with FakeGateway() as gateway, AsyncClient([nobody, gateway.url], "t") as client:
+        gateway.problems = [503]
+        request = Request("POST", "/v1/events", body=encode_event(event(1)))
+        client.transport.gateways.prefer(gateway.url)
+        assert (await client.transport.exchange(request, repeatable=False)).status == 503
+        client.transport.gateways.prefer(nobody)
+        with pytest.raises(Unavailable, match=f"can't connect to {nobody}; {gateway.url} answered.*kestrel status"):
+            await client.transport.exchange(request, repeatable=False)
 
 
 async def test_a_timeout_hands_back_exactly_what_is_unconfirmed():

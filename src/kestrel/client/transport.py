@@ -100,6 +100,8 @@ class Transport:
         """The id of the only cluster that may take its events."""
         self._patience = Patience()
         self._failing_since, self._answered_at = math.inf, -math.inf
+        self._unavailable: str | None = None
+        """The gateway that gave the latest answer, if that was a 503."""
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -237,6 +239,7 @@ class Transport:
                 self._patience.note(took_s, 200 if is_sound else response.status)
                 if response.status not in (429, 503):
                     self._failing_since, self._answered_at = math.inf, time.time()
+                self._unavailable = gateway if response.status == 503 else None
                 closes = response.status < 300 and response.headers.get("Connection") == "close"
                 self.gateways.answered(gateway, began, AVOID_HEADER in response.headers, closes)
                 yield gateway, response
@@ -248,9 +251,10 @@ class Transport:
             ) from error
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
             self.gateways.failed(gateway, began)
-            raise Unreachable(
-                f"can't connect to {gateway}; check that the cluster is running and that the address is right"
-            ) from error
+            hint = "check that the cluster is running and that the address is right"
+            if self._unavailable not in (None, gateway):
+                hint = f"{self._unavailable} answered, but could not serve the request, and `kestrel status` says why"
+            raise Unreachable(f"can't connect to {gateway}; {hint}") from error
         except (aiohttp.ClientError, TimeoutError) as error:
             self.gateways.failed(gateway, began)
             kind = _Left if limit.when() == 0 else Unconfirmed
