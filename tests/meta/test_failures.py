@@ -4,7 +4,9 @@ import asyncio
 import base64
 import contextlib
 import shutil
+import socket
 import sqlite3
+import ssl
 
 import pytest
 
@@ -159,3 +161,14 @@ async def test_a_takeover_does_not_wait_for_the_time_out_of_a_silent_member(etcd
         await store.close()
         for _, writer in held:
             writer.close()
+
+
+async def test_a_refused_connection_is_reported_without_pythons_objects():
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        url = f"https://127.0.0.1:{nobody.getsockname()[1]}"
+        store = EtcdStore([url], ssl.create_default_context)
+        with pytest.raises(Unavailable):
+            await store.get("k")
+        await store.close()
+    assert "Cannot connect" in store.problem and "SSLContext" not in store.problem

@@ -62,7 +62,7 @@ async def _until_signalled(folder: Path, port: int, once: bool) -> None:
     stop = asyncio.Event()
     for number in STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    say(f"Starting {NODES} nodes in {folder} ...")
+    say(f"Starting {NODES} nodes in {folder / 'data'} ...")
     async with _cluster(folder, port) as up:
         story = asyncio.create_task(_tell(folder, port + PORTS - 2, once))
         ends = [story, asyncio.create_task(stop.wait()), asyncio.create_task(up.wait())]

@@ -78,7 +78,7 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     if since := answer["history"][0]["from"]:
         note(f"Traffic before {since} has no price, and invoices list it at 0.")
     if len(answer["history"]) > 1 and any(edit.start is None for edit in edits):
-        note("Earlier traffic keeps its prices. To change those too, pass --from.")
+        note("Earlier traffic keeps its prices and budgets. To change those too, pass --from.")
     return 0
 
 

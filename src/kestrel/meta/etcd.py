@@ -93,6 +93,8 @@ class _Refused(Exception):
 
 
 _FAILURES = (aiohttp.ClientError, OSError, msgspec.DecodeError, _Refused)
+_TLS_CONTEXT = re.compile(r" ssl:<[^>]*>")
+"""aiohttp's message for a failed connection shows the context's address in memory."""
 
 
 def _login_in(endpoint: str) -> dict[str, str] | None:
@@ -396,7 +398,8 @@ class EtcdStore(MetaStore):
         return response
 
     def _give_up_on(self, member: int, error: Exception) -> None:
-        self._last_failure = f"etcd can't be used: {self._endpoints[member]}: {str(error) or 'no answer in time'}"
+        cause = _TLS_CONTEXT.sub("", str(error)) or "no answer in time"
+        self._last_failure = f"etcd can't be used: {self._endpoints[member]}: {cause}"
         if member == self._current:
             self._current = (member + 1) % len(self._endpoints)
             self._failed_in_a_row += 1
