@@ -261,3 +261,4 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [An outside check of upgrades, spread partitions, sums and sources](outside-check-of-upgrades-and-growth.md)
 - [The clients' record, checked for 0.6.0](record-check-of-0.6.0.md)
 - [Trying the manual from a fresh clone](trying-the-manual.md)
+- [The manual of 0.7.0, tried by a newcomer](the-manual-tried-0.7.0.md)

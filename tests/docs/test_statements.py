@@ -2,6 +2,7 @@
 
 import re
 
+from tests.docs.pages import ROOT, examples
 from tests.known_bugs.documents import says, sentences
 
 CONTRADICTIONS = [
@@ -34,3 +35,14 @@ def test_the_manual_states_each_limit():
         if not any(all(re.search(word, each, re.IGNORECASE) for word in words) for each in sentences(page))
     ]
     assert not lacking
+
+
+def test_the_runbook_starts_machines_only_as_the_services_user():
+    starts = re.findall(r".*kestrel machine.*", "".join(examples("docs/runbook.md", "sh")))
+    assert starts and all("runuser -u kestrel --" in line for line in starts)
+
+
+def test_each_alerts_entry_names_a_command():
+    entries = re.findall(r"^### (\w+)\n(.*?)(?=^##)", (ROOT / "docs/runbook.md").read_text("utf-8"), re.M | re.S)
+    assert entries
+    assert not [alert for alert, text in entries if not re.search(r"`(kestrel|systemctl|journalctl) ", text)]

@@ -16,6 +16,7 @@ from tests.docs.pages import ROOT
 
 START = story.days_ago(3)
 FIRST = "k1", "k2", "k3"
+AS_THE_SERVICE = "runuser -u kestrel -- /opt/kestrel/bin/"
 
 
 def steps(page: str, heading: str) -> list[list[str]]:
@@ -66,8 +67,8 @@ class Fleet:
                 self.start(*on)
             elif line.startswith("systemctl"):
                 {"stop": self.stop, "start": self.start}[line.split()[1]](*on)
-            elif line.startswith("kestrel machine"):
-                self.start(*on, command=line)
+            elif line.startswith(f"{AS_THE_SERVICE}kestrel machine"):
+                self.start(*on, command=line.removeprefix(AS_THE_SERVICE))
             elif "pip install" not in line:
                 moved = re.sub(r" (/etc|/mnt)/", rf" {self._root}\1/", line)
                 script = f'kestrel() {{ {shlex.join(KESTREL)} "$@"; }}; {moved}'
