@@ -58,6 +58,50 @@ The three formats and the earlier Avro ran side by side on eight cores of a Xeon
 It calls a Python method for each byte of a number, and for each text. These gained nothing there, at 4.4 to 5.1 µs against 4.4: a stream whose `read` is already bound, a buffered stream,
 interned names in the schema, and types spelled as objects. Only another decoder would meet the aim.
 
+### Other decoders
+
+Where the whole command's time goes, in µs for an event. The whole was timed, and the parts are shares of a sampled profile:
+
+| | JSON | Protobuf | Avro |
+|---|---|---|---|
+| The library's decoding, and its objects | | 2.6 | 6.5 |
+| Encoding them as JSON | | 0.7 | 0.7 |
+| Polling, checking, sending, and all else | 5.1 | 6.1 | 6.1 |
+| The whole | 5.1 | 9.4 | 13.3 |
+
+So fastavro alone takes longer than all that is done for JSON. Each other decoder turned the same messages into JSON, in turn, 15 times. Each also read 1,500 messages that were cut, lengthened or changed.
+
+| Decoder | µs: best; median | Why it was not taken |
+|---|---|---|
+| fastavro 1.17 (kept) | 5.0; 5.5 | |
+| cavro 1.0.0 | 3.8; 4.7 | It gains too little, and has had no release since 2023. |
+| pyruhvro 0.4.0 | 1.9; 2.5 | It panics on a `decimal`, which is how prices are written. |
+| Polars 2.2, `read_avro` | 1.4; 1.8 | It panics on a map, and on 447 of 500 cut messages. It refuses a union of text and number, calls this function unstable, and takes 176 MB. |
+
+None of the three notices bytes after a message's end, though a secret last field could show those.
+
+I also wrote 60 lines of C that follow a plan made from the schema (`experiments/avro_in_c.patch`). They spell texts, whole numbers, enums, unions and nested records.
+Any other value goes to fastavro, and so does a whole message with a map or array that is not empty. It agreed with fastavro on 120,000 sound and damaged messages of 3,000 drawn schemas, under sanitizers.
+The whole command, in six rounds of 200,000 events, with the formats in turn on eight cores of a busy Xeon:
+
+| | Events per CPU-second | Against JSON, in each round |
+|---|---|---|
+| JSON | 194,000 | |
+| Protobuf | 104,000 | 0.52, 0.58, 0.51, 0.50, 0.59, 0.55 |
+| Avro | 73,000 | 0.39, 0.41, 0.38, 0.36, 0.35, 0.38 |
+| Avro, with that C | 141,000 | 0.75, 0.70, 0.71, 0.70, 0.77, 0.73 |
+
+That looked like the aim met, until I changed the benchmark's schema. From Avro to JSON, in µs, in two runs:
+
+| Schema | fastavro | With that C |
+|---|---|---|
+| The benchmark's: nine texts and a number | 5.8, 5.8 | 1.5, 1.3 |
+| With a `double` and a time in microseconds, which all differ | 8.0, 7.3 | 7.7, 7.2 |
+| With a map of one entry | 6.8, 6.9 | 8.4, 8.3 |
+
+To gain on such topics it would have to become a whole second decoder, with numbers and times spelled exactly as the libraries spell them. So it stays out, and **Avro stays under half of JSON's speed.**
+Protobuf is at half, with little to spare. Reading its messages by list, which saves three Python calls for each, gained nothing: 1.85 µs against 1.82.
+
 ## What would have changed a sum
 
 - **A `float` of 0.1 is 0.100000001 at nine places.** Both readers give the shortest decimal with the same 32 bits.

@@ -110,7 +110,7 @@ It saved 399,800 events/s for 120 s beside a replay, and every count was right.
 
 So the readers have no cost that shows. The second worst day is worked out from the printed percentiles. The first was also the measuring process's first request, which imports aiohttp and
 opened eleven TLS connections. After three restarts of an idle cluster, that import and one connection took 0.14 s, and the first day itself 0.06 to 0.09 s. The benchmark now connects beforehand,
-and a later run of the same command gave these. It was stopped while it checked the counts, so it has no figures for the other streams.
+and a later run of the same command gave these. A time limit ended it after the load and before the generator's report, so it has no figures for the other streams, the saved rate or the counts.
 
 | In s | The first | p50 | p99 | Worst |
 |---|---|---|---|---|
