@@ -60,7 +60,7 @@ interned names in the schema, and types spelled as objects. Only another decoder
 
 ### Other decoders
 
-Where the whole command's time goes, in µs for an event. The whole was timed, and the parts are shares of a sampled profile:
+Where the whole command's time goes, in µs for an event. The first two rows are from a sampled profile, the whole was timed, and the third row is the remainder:
 
 | | JSON | Protobuf | Avro |
 |---|---|---|---|

@@ -68,6 +68,8 @@ Without it, on eight cores of a Xeon, in CPU-seconds of the whole cluster:
 | By publisher, with users | 2.38, 2.54, 2.65, from about 3.5 | 4.19, 3.87, 3.90 | 1.5 to 1.8 |
 | By country, with users | 5.97, 5.99, 6.09 | 8.37, 7.72, 7.69 | 1.3 to 1.4 |
 
+Three more runs shortly before the release gave 1.1 to 1.4, 1.6 to 1.8, and 1.3 to 1.4 times, with equal answers.
+
 So it is never slower, and twice stays missed. **Decompressing and parsing `extra` alone take more than half of DuckDB's time,** so only a column for each field could reach twice. With users both are done
 a second time, since a pair's cell is known only once the top is.
 

@@ -153,6 +153,7 @@ One fault came from reading. A stream rests for 30 times as long as an update to
 held the stream back for 1.5 s. It is now CPU time. That gain was not measured by itself.
 
 After the joining by column, seed 1690 passed: 120 s and eight faults, among them a power cut and a rolling restart.
+Seed 1850 passed shortly before the release: 150 s, ten faults, 1,039 reads and 3,632 messages of the network, six of them stale.
 
 The block's new entry needs no format number. Release 0.6.0 looks up totals only under the two steps that it knows, so it reads such a block rightly. A block that it merges lacks the entry, and is added up when it is read.
 

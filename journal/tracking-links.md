@@ -78,6 +78,7 @@ A disk that stalls still shows in the p99, since each answer waits for a sync. W
   The client's sender takes that as final, which suits a program that can report it. The first run's logs were not kept, but it had the same flaw in its choice of ports.
   No event had left the queue, but sending needed a restart. The collector now treats a refused token as an outage.
   With that, and ports of its own, a run of 605 s marked 36,760 hits as queued. All were counted within about 3 s of the cluster's return.
+  Once the folder was synced less often, another such run counted all of its 46,255.
 - **Power cuts.** The queue lay on an ext4 image that drops all unsynced writes, and lost power 12 times under eight connections, five of them while the cluster was stopped.
   The number of workers changed at each start. All 10,565 hits that were marked as queued were counted. One torn line, of a hit without the mark, went to the rejects.
 
