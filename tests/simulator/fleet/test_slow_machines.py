@@ -64,14 +64,15 @@ def test_a_slow_leader_and_a_slow_follower_leave_the_log_to_the_third_within_a_s
     simulate(seed, story)
 
 
+@pytest.mark.parametrize("seed", [0, 1])
 @pytest.mark.parametrize(("share", "within_s"), [(0.55, 1), (0.4, 5)])
-def test_the_slowest_hands_over_although_all_machines_lose_a_fifth_and_gets_its_log_back(share, within_s):
+def test_the_slowest_hands_over_although_all_machines_lose_a_fifth_and_gets_its_log_back(seed, share, within_s):
     async def story(world):
         async with loaded(world, partitions=3):
             (leader, *followers), before = world.plans[0].nodes, terms(world)
             with slowed(world, *followers, slice_s=0.02, share=0.22):
                 with slowed(world, leader, slice_s=0.02, share=0.22):
-                    await asyncio.sleep(10)
+                    await asyncio.sleep(15)
                 assert terms(world) == before
                 with slowed(world, leader, share=share):
                     await asyncio.sleep(within_s)
@@ -80,7 +81,7 @@ def test_the_slowest_hands_over_although_all_machines_lose_a_fifth_and_gets_its_
                     await asyncio.sleep(HAND_BACK + 5)
                 assert world.routes[0].leader == leader and terms(world) == before + 2
 
-    simulate(0, story)
+    simulate(seed, story)
 
 
 def test_a_stand_in_that_leads_nothing_else_keeps_the_log():
