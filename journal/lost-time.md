@@ -281,4 +281,34 @@ and [1763](bugs/bug-1763-a-full-log-still-moves.md), which is open.
 **Fleet seed 77017 failed at `4965e846`:** one node led four of eight logs, where the check allows three. Two of the three zones had one machine each, so those followed all eight logs, and the third zone's two led seven.
 By placement's weights the four nodes carry 300, 300, 315 and 370 thousand events/s, so the load is even. The check counts only leaders. It was left as it is, and can fail on such zones.
 
-At `6b029719`, 1,760 new plain seeds of the simulator passed (from 310000), and 480 spread ones (from 320000). Of 320 seeds of the fleet, **330203 failed** that same check: one node led four of seven logs. I did not trace whether its load was even.
+At `6b029719`, 1,760 new plain seeds of the simulator passed (from 310000), and 480 spread ones (from 320000). Of 320 seeds of the fleet, **330203 failed** that same check: one node led four of seven logs. Its load was even too, and both are [bug 1810](bugs/bug-1810-one-zone-leads-most-logs.md).
+
+## Fewer handovers, and what the runs on disk wait for
+
+`7432c191` ran in turn with [the patch](../experiments/fewer_handovers.patch) that asks for an excess of 0.2 over 4 s, on one 32-core EPYC virtual machine. The load was the noisy one, on disk, with 0.6.0's generator.
+To try more in the time, each spell had another kind: slices of 5 ms, a quota, the usual stops, and competing processes. So these are not the target's figures. A sampler noted which threads waited for the disk. Every count was right.
+
+| In the order of the runs | As it is | Patched | As it is | Patched | As it is | Patched |
+|---|---|---|---|---|---|---|
+| Seed | 31 | 31 | 32 | 32 | 33 | 33 |
+| Withheld, CPU-s | 56 | 49 | 46 | 1 | 2 | 12 |
+| Saved, million/s | 1.24 | 1.33 | 1.35 | 1.32 | 1.33 | 1.40 |
+| Freshness p99, s | 7.9 | 4.3 | 5.5 | 7.5 | 3.8 | 1.8 |
+| Changes of leader | 10 | 10 | 15 | 15 | 13 | 12 |
+| **Longest that a slowed node led, s:** slices of 5 ms | 1.3 | 1.1 | 1.9 | 1.3 | 1.4 | 0.8 |
+| Quota | 1.6 | It led nothing | 0.7 | 1.9 | 1.2 | 2.6 |
+| Stops | 0.6 | 0.6 | 0.7 | 0.5 | 0.6 | 0.6 |
+| Competing processes | 4.0 | 6.4 | 6.3 | 9.0 | 2.7 | 1.5 |
+| Commit: typical; slowest 1%, ms | 43; 398 | 43; 439 | 44; 333 | 35; 816 | 37; 447 | 34; 427 |
+| To the leader and back, likewise | 16; 97 | 15; 88 | 16; 96 | 11; 86 | 13; 88 | 11; 85 |
+| Longest sync, ms | 268 | 135 | 171 | 470 | 178 | 145 |
+
+**The patch does not ship.** Its p99 lies within the others' range, and it made as many handovers. It left a quota later in both pairs that had one, and competing processes later in two of three.
+In the simulator, with leaders that lose 30% and followers 15%, two logs moved 17 and 21 times in 200 s, against 17 and 20. With 22% and 10% it did help: 5 and 3, against 14 twice.
+
+**The runs on disk wait for commits.** Their slowest 1% took 330 to 820 ms, against 110 in an earlier run in memory. No other stage of an acknowledgement took over 100.
+
+- **No loop waits for the disk.** The twelve loops together were found in an uninterruptible wait about 20 times at most in a run, nearly always for memory or a socket.
+- **The logs' writers do,** in the direct write, its sync, and the file that notes what is synced. Beside them, workers read logs and archives back from the disk, about as often.
+- **The disk stalls again and again.** In about half of all stretches of 5 s, the longest sync took 50 to 470 ms, and in most others under 16. Each run's longest came 5 to 25 s after the closing.
+- **The disk is not the only cause.** In the first run the backlog grew by 3 s during 15 s without a slow sync, while the host withheld time. Logs whose two followers are both slow remain a suspect, and were not traced.
