@@ -108,3 +108,11 @@ def test_a_floods_refusals_have_slack_for_a_stall():
 def test_accepting_gets_as_long_as_other_work_took_only_while_a_crowd_waits():
     slices_s = [gateway.run(0.5, other_work_s=0.08).arrivals.accepting_s() for gateway in (flooded(), Gateway(1))]
     assert slices_s[0] > 2 * TARGET_S and slices_s[1] <= TARGET_S / 2
+
+
+def test_a_crowd_that_a_stall_has_left_overdue_in_the_kernel_is_soon_refused_in_time_again():
+    """Bug 1820. Each that is accepted is refused at once, so none waits here to show that there is a crowd."""
+    gateway = Gateway(2700)
+    gateway.arrivals.saving_s = lambda: 0.5
+    gateway.run(2, other_work_s=0.1).run(0.01, other_work_s=1).run(2, other_work_s=0.1).refused_after_s.clear()
+    assert max(gateway.run(3, other_work_s=0.1).refused_after_s) < 1

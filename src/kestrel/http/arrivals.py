@@ -149,7 +149,7 @@ class Arrivals:
 
     def accepting_s(self) -> float:
         """For how long the listener may accept in this iteration."""
-        return min(max(self._other_s if self._count else 0.0, SLICE_S), _URGENT_S)
+        return min(max(self._other_s if self._planned else 0.0, SLICE_S), _URGENT_S)
 
     def note_accepting(self, seconds: float) -> None:
         """Time that the crowd itself takes is no reason to serve less of it, or it would never get smaller."""
@@ -184,7 +184,8 @@ class Arrivals:
             self._refuse_overdue(urgent_s)
         finally:
             self._planned, self._share.rested_at = False, self._clock()
-            if self._count:
+            # An overdue crowd is refused as it is accepted, and so waits only in the kernel.
+            if self._count or self._clock() < self._refused_at + _FLOOD_S:
                 may_admit = self._newcomers.light or self._is_in_time(saving_s, self._clock())
                 can_go_on = self._writes or (self._patient and not is_paced) or may_admit
                 self._plan(0.0 if can_go_on or self._patient.light else SLICE_S)
