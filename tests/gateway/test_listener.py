@@ -71,7 +71,8 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, never_stal
     monkeypatch.setattr(arrivals, "EARLIEST_REFUSAL_S", -1.0)
     monkeypatch.setattr(arrivals, "SLICE_S", 0.001)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
-    eventually(lambda: len(web.server.connections) == 400)
+    # All in one line, since newcomers have a turn of their own.
+    eventually(lambda: sum(each._is_established for each in [*web.server.connections]) == 400)
 
     def send():
         for number, client in enumerate(clients):
