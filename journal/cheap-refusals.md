@@ -100,7 +100,7 @@ These are all runs of the history check's seed 11205, before and after the fix o
 | The same, both at once. The second had the dropped change. | Shared | **Failed:** 10 unanswered | **Failed,** only since one flood's client was too starved to send anything |
 
 **So the seed still doesn't pass reliably.** With the final code, no request of ten floods of connections went unanswered. What is left is bug 113. Both runs' late 429s came in a flood that fell on the issuing of invoices.
-In the one that I looked into, the median 429 took 0.3 to 0.5 s, and the late ones came in two bursts of a second. That looks like one node stalling, and I did not trace it.
+In the one that I looked into, the median 429 took 0.3 to 0.5 s, and the late ones came in two bursts of a second. That looks like one node stalling, and I did not trace it. [Bug 1820](bugs/bug-1820-overdue-crowd-was-accepted-slowly.md) later showed why such a stall could last.
 
 ## Live events beside a backlog
 

@@ -123,6 +123,17 @@ The files are those in [the table](../docs/architecture.md#controls-of-load), an
 
 With `ingest/endpoint.py`, `ingest/deadlines.py` and `http/server.py`, those are 152 and 141 constants. One more has moved to `gateway/readers.py`. Five of those that went were only duplicates.
 
+`experiments/controls/count.py` now makes that count from the table. With background work and slow machines, 0.7.0 has **35 files and 232 constants, against 34 and 211. So the aim of having fewer is missed.**
+
+Eight constants of the gateway were then taken out in turn, in the models, to find dead ones. None was deleted.
+
+| Without | Effect |
+|---|---|
+| `_LEAST_SHARE`, `_PACED_SHARE`, `_CONTENDED` or `MOST_GROWTH` | A test fails. |
+| `OVERDRAFT` | None of the tests that were run fails. But beside a crowd, only half of a light sender's requests are saved in time. |
+| `OVERDUE_SHARE` | As much is saved, and pipelining senders get 283 refusals in place of 465. It is there to tell them. |
+| `_MOSTLY_GONE` or `_CEILING_GROWTH` | None of those tests fails. They are for over 5,000 waiting readers and for a leader whose memory fills, which those runs lack. So they are unmeasured. |
+
 The figure of 163 in the plan came from another count, whose method I don't have.
 
 ## Not built

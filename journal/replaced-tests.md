@@ -231,3 +231,9 @@ The test now waits for every log's leader before it wakes the gateway. Its asser
 
 A model that did not write the change (`7432c191`) found it **as strict** in what the case is named for. It only adds a wait, which fails the test if a log gets no leader. The gateway is still paused through every takeover, and must still raise the alarm.
 That reader did not reproduce the failure either. One order is no longer reached by chance, and no test has it: a gateway that wakes after some of a partition's takeovers and before the others.
+
+## A crowd that stood in two lines
+
+`test_the_oldest_of_a_crowd_are_refused_and_the_newest_served` failed in about one run of twenty. Since the fix of bug 1585, a connection waits among the newcomers until a sweep has seen it, and each line has its own turn.
+A trace showed 105 of the oldest in one line and the rest in the other, so some of the oldest were rightly served. I had first blamed the size of a reading pass.
+The test now waits until all 400 are established, and passed 30 runs in 30. Its crowd and its assertion are the same. Nobody else has read this change.

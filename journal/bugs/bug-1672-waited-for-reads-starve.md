@@ -13,3 +13,6 @@
 
 Steps begin at idle priority, and [compete after 2 s](../pacing-by-one-signal.md). A read that a client waits for could do the same. But without privileges a process can't raise its priority again, and
 any advertiser can ask for breakdowns, so they could then take a share of the cores from live counting. That trade-off has not been measured.
+
+By the scheduler's weights, the fifth that the test asks for needs a niceness of 7 or less. Such a worker would take a sixth of a core that it shares with its node, and a leader hands over once it loses a fifth
+([bug 1592](bug-1592-slow-by-its-own-workers.md)). So the priorities were left as they are.
