@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from kestrel.bench.events import EventSource, Shape, campaign_number, tag_of
-from kestrel.bench.ledger import UNKNOWN_RULES, Ledger, PackedLedger, Span, Tally
+from kestrel.bench.ledger import UNKNOWN_RULES, Ledger, LedgerWriter, PackedLedger, Span
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Load, Plan
 from kestrel.bench.report import figures_of, lines_of
@@ -26,7 +26,7 @@ PLAN = Plan(Load(SHAPE, 1000, 100, 10, 2, 1), seed=1, start=MIDNIGHT * 60)
 
 def send(span: Span, lane: int) -> tuple[Ledger, list[dict]]:
     """Sends some events, and takes back a tenth of them."""
-    source, tally = EventSource(SHAPE, 1, lane, 2), Tally(span, SHAPE.advertisers)
+    source, tally = EventSource(SHAPE, 1, lane, 2), LedgerWriter(span, SHAPE.advertisers)
     kept = []
     for minute in range(span.start, span.end):
         tally.settle(minute)

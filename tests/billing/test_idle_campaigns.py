@@ -6,7 +6,7 @@ import pyarrow as pa
 from kestrel.archive.series import key_range
 from kestrel.billing.money import TypePrice
 from kestrel.billing.spend.campaigns import Campaigns, Entries
-from kestrel.billing.spend.prices import Account, Part, PriceList
+from kestrel.billing.spend.prices import Account, PricedPart, PriceList
 from kestrel.billing.spend.types import TypeLines
 
 
@@ -16,7 +16,7 @@ def totals(idle):
     numbers = campaigns.numbers([key_range("acme", f"c{n}")[0] for n in range(idle + 1)])
     campaigns.extend()
     prices = pa.array(["1"] * (idle + 2))
-    part = Part(0, numbers, prices, prices, None, {"click": [TypePrice(of_sum="1")] * (idle + 2)})
+    part = PricedPart(0, numbers, prices, prices, None, {"click": [TypePrice(of_sum="1")] * (idle + 2)})
     price_list = PriceList({0: Account(b"", 2, [part], 10, 10)})
     entries = Entries(*(np.array([each]) for each in (idle, 5, 0, 3, 3)))
     return price_list.totals(price_list.lines(entries, campaigns.owner), campaigns)

@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.series import Integers, Series, in_space
-from kestrel.counting.spaces import COUNT_NAMES, FINE_UNITS, LIMB_BITS, Part, Space, split_space
+from kestrel.counting.spaces import COUNT_NAMES, FINE_UNITS, LIMB_BITS, Space, SpacePart, split_space
 from kestrel.timeline.files import FileRef
 
 WIDTH = len(COUNT_NAMES) + 1
@@ -42,7 +42,7 @@ def comparable_tables(old: pa.Table, new: pa.Table) -> Iterator[pa.Table]:
         owners = table["advertiser"].cast(pa.binary()).combine_chunks().dictionary_encode()
         parts, owner = [*map(split_space, owners.dictionary.to_pylist())], owners.indices.to_numpy()
         if summed is None:
-            summed = {space.type for space, _ in parts if space.part == Part.SUMMED}
+            summed = {space.type for space, _ in parts if space.part == SpacePart.SUMMED}
         weights = np.array([_weights(space, space.type in summed) for space, _ in parts], np.int64)
         weights = weights.reshape(-1, len(COUNT_NAMES)).T
         checksum = sum(
@@ -59,13 +59,13 @@ def _weights(space: Space, with_sum: bool = True) -> Integers:
     """They go by what the measures mean, so events that are all missing from a sum weigh the same as without it."""
     first, second, valued, fine = (xxh3_64_intdigest(space.type.encode(), seed) | 1 for seed in range(4))
     if space.type:
-        first, second = (first, second) if space._replace(part=Part.COUNTED).event_measures else (0, 0)
+        first, second = (first, second) if space._replace(part=SpacePart.COUNTED).event_measures else (0, 0)
         valued, fine = (valued, fine) if with_sum else (0, 0)
     amount = fine * FINE_UNITS
     weights = {
-        Part.BASIC: (first, second, valued, fine),
-        Part.COUNTED: (first, second, 0, 0),
-        Part.SUMMED: (first + valued, second, amount, amount << LIMB_BITS),
-        Part.RARE: (-valued, amount << 2 * LIMB_BITS, fine, 0),
+        SpacePart.BASIC: (first, second, valued, fine),
+        SpacePart.COUNTED: (first, second, 0, 0),
+        SpacePart.SUMMED: (first + valued, second, amount, amount << LIMB_BITS),
+        SpacePart.RARE: (-valued, amount << 2 * LIMB_BITS, fine, 0),
     }
     return np.array([each % 2**64 for each in weights[space.part]], np.uint64).view(np.int64)

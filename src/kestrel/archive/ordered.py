@@ -7,14 +7,14 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
-from kestrel.archive.scan import Part, Reading, Selection
+from kestrel.archive.scan import Reading, ScanPart, Selection
 from kestrel.archive.schema import Fields
 from kestrel.archive.series import Integers, sort_order
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
 from kestrel.counting.types import Types
 
-Verdicts = Mapping[Part, Integers] | None
+Verdicts = Mapping[ScanPart, Integers] | None
 """The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
 
 _NO_ROWS = np.empty(0, np.int64)
@@ -22,7 +22,7 @@ BATCH_RECORDS = 500_000
 BATCH_BYTES = 128 << 20
 
 
-def read_originals(selection: Selection, part: Part, verdicts: Verdicts) -> tuple[Columns, Mask]:
+def read_originals(selection: Selection, part: ScanPart, verdicts: Verdicts) -> tuple[Columns, Mask]:
     reading = selection.open(part)
     return reading.events(), originals_in(reading, verdicts)
 
@@ -32,7 +32,7 @@ def originals_in(reading: Reading, verdicts: Verdicts) -> Mask:
 
 
 def read_all(
-    selection: Selection, parts: Iterable[Part], verdicts: Verdicts, orders_clicks: bool
+    selection: Selection, parts: Iterable[ScanPart], verdicts: Verdicts, orders_clicks: bool
 ) -> Iterator[tuple[Columns, Mask]]:
     """`read_originals` of each part. With `orders_clicks`, the clicks come last and `in_window_order`."""
     clicks = []
@@ -45,7 +45,9 @@ def read_all(
         yield from in_window_order(selection, clicks, verdicts)
 
 
-def in_window_order(selection: Selection, parts: Sequence[Part], verdicts: Verdicts) -> Iterator[tuple[Columns, Mask]]:
+def in_window_order(
+    selection: Selection, parts: Sequence[ScanPart], verdicts: Verdicts
+) -> Iterator[tuple[Columns, Mask]]:
     """`read_originals`, so that each advertiser's minute comes in log order. The parts are all of one type."""
     parts = sorted(parts, key=lambda part: part.group.first)
     if _interleave(parts):
@@ -53,7 +55,7 @@ def in_window_order(selection: Selection, parts: Sequence[Part], verdicts: Verdi
     return (read_originals(selection, part, verdicts) for part in parts)
 
 
-def _interleave(parts: Sequence[Part]) -> bool:
+def _interleave(parts: Sequence[ScanPart]) -> bool:
     """Whether any two share both a minute and a stretch of the log. They are sorted by their first positions."""
     groups = [part.group for part in parts]
     first, start, end = np.array([(each.first, each.start, each.end) for each in groups], np.int64).reshape(-1, 3).T
@@ -64,7 +66,7 @@ def _interleave(parts: Sequence[Part]) -> bool:
     return False
 
 
-def in_log_order(selection: Selection, parts: Sequence[Part], verdicts: Verdicts) -> Iterator[tuple[Columns, Mask]]:
+def in_log_order(selection: Selection, parts: Sequence[ScanPart], verdicts: Verdicts) -> Iterator[tuple[Columns, Mask]]:
     """`read_originals` of all the parts, merged by position into batches of bounded size."""
     positions = [selection.open(part).stored("position").to_numpy() for part in parts]
     everyone = np.sort(np.concatenate([np.empty(0, np.int64), *positions]))
@@ -75,7 +77,7 @@ def in_log_order(selection: Selection, parts: Sequence[Part], verdicts: Verdicts
         yield _merged(replace(selection, after=after, through=through), holding, verdicts)
 
 
-def _merged(selection: Selection, parts: Sequence[Part], verdicts: Verdicts) -> tuple[Columns, Mask]:
+def _merged(selection: Selection, parts: Sequence[ScanPart], verdicts: Verdicts) -> tuple[Columns, Mask]:
     """No file stays open: a column is gathered from all the parts when it is first asked for."""
     pieces, places = [], []
     for part in parts:

@@ -8,7 +8,7 @@ from kestrel.archive.keys import NOTHING, SLICE_ROWS, Gap, Loaded, keys_with_sha
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run
-from kestrel.archive.scan import END_OF_LOG, Part, Selection
+from kestrel.archive.scan import END_OF_LOG, ScanPart, Selection
 from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
@@ -25,7 +25,7 @@ NEVER_SPREAD = Lineage()
 
 class _Reading(NamedTuple):
     selection: Selection
-    parts: list[Part]
+    parts: list[ScanPart]
     generation: int | None
     """None for the current one."""
     expected: int
@@ -163,10 +163,10 @@ def _restore_counts(
     runs: Sequence[RunRef],
     is_wanted: Callable[[], bool],
 ) -> None:
-    def wanted(parts: Iterable[Part]) -> Iterator[Part]:
+    def wanted(parts: Iterable[ScanPart]) -> Iterator[ScanPart]:
         return takewhile(lambda _: is_wanted(), parts)
 
-    def verdicts(selection: Selection, parts: Sequence[Part]) -> Verdicts:
+    def verdicts(selection: Selection, parts: Sequence[ScanPart]) -> Verdicts:
         """What was archived while a file was absent may be a duplicate of a record in that file."""
         judged = all(part.group.definition for part in parts)
         return None if judged else find_duplicates(store, fold.settings, files, selection, schedule)
@@ -184,7 +184,7 @@ def _restore_counts(
             _count(fold, selection, wanted(parts), schedule, verdicts(selection, parts))
 
 
-def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts) -> None:
+def _count(fold: Fold, selection: Selection, parts: Iterable[ScanPart], schedule: Schedule, verdicts: Verdicts) -> None:
     """Whole row groups at a time, as a replay does, so that a rule judges each distinct value once."""
     table = count_parts(fold.counter, selection, parts, schedule, verdicts)[0].to_table(fold.table(0, 0).schema)
     for start in range(0, len(table), SLICE_ROWS):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from kestrel.archive.scan import Part, Reading, Selection, as_mask
+from kestrel.archive.scan import Reading, ScanPart, Selection, as_mask
 from kestrel.archive.series import Integers, distinct, sort_order
 from kestrel.counting.definition import id_keys
 from kestrel.counting.epoch import Schedule
@@ -104,7 +104,7 @@ def suspects(keys: Keys) -> Integers:
     return hashes.repeated()
 
 
-def is_unjudged(selection: Selection, parts: Sequence[Part], schedule: Schedule) -> bool:
+def is_unjudged(selection: Selection, parts: Sequence[ScanPart], schedule: Schedule) -> bool:
     """Whether their `duplicate` column won't do: it was written while a file was absent, or by another identity.
 
     Only the selected minutes count. A part may also hold expired ones, whose definition may be uninstalled.
@@ -118,9 +118,9 @@ def is_unjudged(selection: Selection, parts: Sequence[Part], schedule: Schedule)
 
 def find_duplicates(
     store: FileStore, settings: Settings, files: Sequence[FileRef], selection: Selection, schedule: Schedule
-) -> dict[Part, Integers]:
+) -> dict[ScanPart, Integers]:
     """The rows of each part that are duplicates under their minutes' epochs, whatever the archive's verdicts say."""
-    found: dict[Part, Integers] = {}
+    found: dict[ScanPart, Integers] = {}
     edges = selection.minutes.edges
     for start, end, identity in identity_ranges(schedule, edges[0], edges[-1]) if edges else ():
         if (minutes := selection.minutes.within(start, end)).edges:
@@ -136,7 +136,7 @@ def find_duplicates(
 
 def _find(
     store: FileStore, settings: Settings, files: Sequence[FileRef], selection: Selection, identity: Identity
-) -> dict[Part, Integers]:
+) -> dict[ScanPart, Integers]:
     """Of the selected minutes only.
 
     A first pass reads only ids. The few records whose ids it meets twice are all that the definition has to judge.

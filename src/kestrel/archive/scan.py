@@ -26,7 +26,9 @@ END_OF_LOG = 2**53
 
 
 @dataclass(frozen=True, slots=True)
-class Part:
+class ScanPart:
+    """One row group of an archive."""
+
     path: Source
     number: int
     group: Group
@@ -37,18 +39,20 @@ class Part:
         return self.ahead.reading(self.path, self.number, column) if self.ahead else column
 
 
-def in_turn(places: Sequence[tuple[Source, int, Group]]) -> list[Part]:
+def in_turn(places: Sequence[tuple[Source, int, Group]]) -> list[ScanPart]:
     """Parts that will be read in this order, so that those in a bucket can be fetched ahead."""
     remote = [(path, number, group) for path, number, group in places if isinstance(path, Remote)]
     ahead = ReadAhead(remote) if remote else None
-    return [Part(path, number, group, ahead if isinstance(path, Remote) else None) for path, number, group in places]
+    return [
+        ScanPart(path, number, group, ahead if isinstance(path, Remote) else None) for path, number, group in places
+    ]
 
 
 class Reading(schema.Fields):
     """Some rows of a part. A column is read from the file when it is first asked for, so a job pays for no other."""
 
     def __init__(
-        self, part: Part, stored: Callable[[str], pa.Array] | None = None, rows: Integers | None = None
+        self, part: ScanPart, stored: Callable[[str], pa.Array] | None = None, rows: Integers | None = None
     ) -> None:
         super().__init__(stored or part.reader())
         self.part = part
@@ -100,7 +104,7 @@ class Selection:
     """In ascending order. None selects them all."""
     only_clicks: bool = False
 
-    def parts(self, store: FileStore, files: Iterable[FileRef]) -> list[Part]:
+    def parts(self, store: FileStore, files: Iterable[FileRef]) -> list[ScanPart]:
         """The row groups that may hold selected records. Raises `MissingFiles`."""
         archives = [file for file in files if file.kind == "archive" and self._reaches(file)]
         places = [
@@ -111,7 +115,7 @@ class Selection:
         ]
         return in_turn(places)
 
-    def open(self, part: Part) -> "Reading":
+    def open(self, part: ScanPart) -> "Reading":
         """The part's selected records."""
         everything = Reading(part)
         if not (tested := self._tested(part.group)):
@@ -119,7 +123,7 @@ class Selection:
         keep = self.mask(everything.stored, tested)
         return everything if keep.all() else everything.take(keep.nonzero()[0])
 
-    def read(self, part: Part, fields: Iterable[str]) -> pa.Table:
+    def read(self, part: ScanPart, fields: Iterable[str]) -> pa.Table:
         """Some event fields, `position` or `duplicate` of the part's selected records."""
         reading = self.open(part)
         return pa.table({field: reading.array(field) for field in fields})

@@ -12,7 +12,7 @@ from kestrel.archive.block import Kind, write_block
 from kestrel.archive.ordered import Verdicts as Verdicts
 from kestrel.archive.ordered import read_all
 from kestrel.archive.ordered import read_originals as read_originals
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import ScanPart, Selection
 from kestrel.archive.series import ALL_KEYS, SEPARATOR, Integers, Series, Sum, distinct, rank_texts
 from kestrel.archive.sharing import BLOCK_PERIOD, file_edges
 from kestrel.counting.columns import Columns
@@ -77,13 +77,13 @@ def _may_cap(piece: Epoch) -> bool:
 
 
 def count_parts(
-    counter: Counter, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts = None
+    counter: Counter, selection: Selection, parts: Iterable[ScanPart], schedule: Schedule, verdicts: Verdicts = None
 ) -> tuple[Series, int]:
     """The counts, and how many records were read, duplicates included."""
     return count_batches(counter, batches_of(selection, parts, schedule, verdicts), schedule)
 
 
-def batches_of(selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts) -> Batches:
+def batches_of(selection: Selection, parts: Iterable[ScanPart], schedule: Schedule, verdicts: Verdicts) -> Batches:
     return read_all(selection, parts, verdicts, has_measures(schedule) and caps_clicks(schedule))
 
 
@@ -176,7 +176,7 @@ def _in_same_window(rows: Series, exceeding: Mask) -> Mask:
 
 
 def prime_parts(
-    counter: Counter, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts
+    counter: Counter, selection: Selection, parts: Iterable[ScanPart], schedule: Schedule, verdicts: Verdicts
 ) -> None:
     """Lets clicks that were counted before use up their users' caps."""
     for part in parts:

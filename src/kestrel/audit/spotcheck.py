@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol
 
 from kestrel import metrics
 from kestrel.archive.parquet import groups_of
-from kestrel.archive.scan import Part, Reading
+from kestrel.archive.scan import Reading, ScanPart
 from kestrel.audit.comparison import Evidence, compare
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.storage.store import FileStore
@@ -102,7 +102,7 @@ def choose_archive(timeline: Timeline, node: str) -> FileRef | None:
 def choose_spot(store: FileStore, archive: FileRef) -> Spot:
     """Around one of its records. Half of the spots begin at a click, since clicks are few and cost most."""
     (path,) = store.sources([archive])
-    parts = [Part(path, number, group) for number, group in enumerate(groups_of(path))]
+    parts = [ScanPart(path, number, group) for number, group in enumerate(groups_of(path))]
     clicks = random.choice(sorted({part.group.clicks for part in parts}))
     part = random.choice([part for part in parts if part.group.clicks == clicks])
     reading, row = Reading(part), random.randrange(part.group.rows)

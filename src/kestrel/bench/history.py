@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from kestrel.bench.api import Api
 from kestrel.bench.events import EventSource, Shape, tag_of
-from kestrel.bench.ledger import Ledger, Span, Tally
+from kestrel.bench.ledger import Ledger, LedgerWriter, Span
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Access, Lane
 from kestrel.bench.processes import say
@@ -81,7 +81,7 @@ async def seed_lane(history: History, lane: Lane, access: Access) -> tuple[Measu
 
 async def _send(history: History, lane: Lane, sender: Sender, progress: _Progress) -> list[Ledger]:
     source = EventSource(history.shape, history.seed, lane.number, lane.total, phase=2)
-    tallies = [Tally(span, history.shape.advertisers) for span in history.spans()]
+    tallies = [LedgerWriter(span, history.shape.advertisers) for span in history.spans()]
     size = max(1, _BATCH_BYTES // (400 + history.shape.extra_bytes))
     spacing = (history.end - history.start) * MINUTE_MS / history.events
     began = reported = time.time()

@@ -128,7 +128,7 @@ class Ledger:
         return f"{who}, {self.span.step} {format_minute(self.span.start_of(slot))}: {cause}"
 
 
-class Tally:
+class LedgerWriter:
     """Enters one lane's events in a ledger with a group for each advertiser.
 
     The click cap needs no log order: of n clicks by a user, min(n, cap) are valid whichever came first. Clicks are

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.bench.events import SERVERS, Events, EventSource, Ints
-from kestrel.bench.ledger import Tally
+from kestrel.bench.ledger import LedgerWriter
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import GATHER_S, Access, Lane, Plan, sleep_until
 from kestrel.bench.probes import Probe, ProbeBoard
@@ -45,7 +45,7 @@ class Traffic:
         self._step = load.step / lane.total
         self._backlog_limit = max(2 * max(self._rate, self._step) * load.give_up, 10 * self._rate / self._requests)
         self._acknowledged_at = plan.start
-        self.tally = Tally(plan.span, load.shape.advertisers)
+        self.tally = LedgerWriter(plan.span, load.shape.advertisers)
         senders = max(load.senders, lane.total)
         first, stop = (senders * number // lane.total for number in (lane.number, lane.number + 1))
         kinds = (Post, StepPost) if load.step else (Post,)

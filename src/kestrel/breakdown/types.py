@@ -19,7 +19,7 @@ from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.schedule import piece_ranges
-from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Part, Space, split_space
+from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Space, SpacePart, split_space
 from kestrel.counting.tallies import Kinds, Tallies
 from kestrel.counting.text import Mask, Text
 from kestrel.settings import END_OF_TIME
@@ -68,7 +68,7 @@ class TypeSums:
 def empty_sums(schedule: Schedule, start: int, end: int) -> list[bytes]:
     """Packed rows of zeros, by which an answer knows the types that these minutes sum, even if they have no events."""
     names = sorted({name for _, _, piece in piece_ranges(schedule, start, end) for name in piece.sums})
-    keys = pa.array([Space("", name, Part.SUMMED).prefix + _UNLISTED for name in names], pa.binary())
+    keys = pa.array([Space("", name, SpacePart.SUMMED).prefix + _UNLISTED for name in names], pa.binary())
     return [Rows(keys, np.zeros((len(keys), len(COUNT_NAMES)), np.int64)).pack()] if names else []
 
 
@@ -110,7 +110,7 @@ def for_ranking(rows: Rows) -> Rows:
 
 def summed_in(types: Rows) -> set[str]:
     spaces = {split_space(key)[0] for key in types.keys.to_pylist()}
-    return {space.type for space in spaces if space.part == Part.SUMMED}
+    return {space.type for space in spaces if space.part == SpacePart.SUMMED}
 
 
 def with_types(listed: Rows, other: Sequence[int], types: Rows) -> list[Tally]:

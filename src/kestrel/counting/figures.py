@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from msgspec import UNSET, Struct, UnsetType
 
-from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Counts, Part, Space
+from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Counts, Space, SpacePart
 
 Name = TypeVar("Name")
 
@@ -124,9 +124,9 @@ def tallies_of(rows: Mapping[Space, Mapping[Name, Sequence[int]]]) -> dict[Name,
     basic: Mapping[Name, Sequence[int]] = {}
     types: dict[Name, dict[str, TypeTally]] = {}
     for space in sorted(rows):
-        if space.part == Part.BASIC:
+        if space.part == SpacePart.BASIC:
             basic = rows[space]
-        elif space.part != Part.RARE:
+        elif space.part != SpacePart.RARE:
             _add_type(types, space, rows, basic)
     if not types:
         return dict(zip(basic, starmap(Tally, basic.values()), strict=True))
@@ -140,7 +140,11 @@ def _add_type(
     basic: Mapping[Name, Sequence[int]],
 ) -> None:
     view, kind, part = space
-    is_summed, rare, place = part == Part.SUMMED, rows.get(Space(view, kind, Part.RARE), {}), _PLACES.get(kind)
+    is_summed, rare, place = (
+        part == SpacePart.SUMMED,
+        rows.get(Space(view, kind, SpacePart.RARE), {}),
+        _PLACES.get(kind),
+    )
     for name, (count, invalid, low, middle) in rows[space].items():
         if not (count or invalid):
             continue
@@ -162,9 +166,9 @@ def rows_of(tally: Tally, view: str) -> Iterator[tuple[Space, Counts]]:
     yield Space(view), tally.counts
     for name, each in (tally.types or {}).items():
         if each.sum is None:
-            yield Space(view, name, Part.COUNTED), (each.count, each.invalid, 0, 0)
+            yield Space(view, name, SpacePart.COUNTED), (each.count, each.invalid, 0, 0)
         else:
             millionths, fine = divmod(each.billionths, FINE_UNITS)
             high, low = divmod(millionths, 1 << 2 * LIMB_BITS)
-            yield Space(view, name, Part.SUMMED), (each.count, each.invalid, low, 0)
-            yield Space(view, name, Part.RARE), (each.unsummed, high, fine, 0)
+            yield Space(view, name, SpacePart.SUMMED), (each.count, each.invalid, low, 0)
+            yield Space(view, name, SpacePart.RARE), (each.unsummed, high, fine, 0)

@@ -24,7 +24,7 @@ OVERFLOW = ""
 """Where an advertiser's minute has more than `VIEW_KEYS` names in a view, all its rows there get this name."""
 
 
-class Part(StrEnum):
+class SpacePart(StrEnum):
     """What the four measures are."""
 
     BASIC = ""
@@ -41,7 +41,7 @@ class Space(NamedTuple):
     view: str = ""
     """Without a view, a row's name is a campaign. In a view it is the key, as a JSON array."""
     type: str = ""
-    part: Part = Part.BASIC
+    part: SpacePart = SpacePart.BASIC
 
     @property
     def prefix(self) -> bytes:
@@ -50,23 +50,23 @@ class Space(NamedTuple):
     @property
     def second(self) -> "Space":
         """Its view's summed impressions. Nearly every name has those, so a tally keeps them beside the basic row."""
-        return Space(self.view, "impression", Part.SUMMED)
+        return Space(self.view, "impression", SpacePart.SUMMED)
 
     @property
     def is_second(self) -> bool:
-        return self[1:] == ("impression", Part.SUMMED)
+        return self[1:] == ("impression", SpacePart.SUMMED)
 
     @property
     def code(self) -> str:
         """`Cells.code`: a minute's basic counts have 32 bits, and its other measures 64."""
-        return "I" if self.part == Part.BASIC else "q"
+        return "I" if self.part == SpacePart.BASIC else "q"
 
     @property
     def event_measures(self) -> int:
         """So many of its first measures count events that no other space of its view counts."""
-        if self.part == Part.BASIC:
+        if self.part == SpacePart.BASIC:
             return len(COUNT_NAMES)
-        return 0 if self.part == Part.RARE or f"{self.type}s" in COUNT_NAMES[:2] else 2
+        return 0 if self.part == SpacePart.RARE or f"{self.type}s" in COUNT_NAMES[:2] else 2
 
 
 CAMPAIGNS = Space()
@@ -83,4 +83,4 @@ def split_space(key: bytes) -> tuple[Space, bytes]:
 @lru_cache(maxsize=1024)
 def _space_with(prefix: bytes) -> Space:
     view, type, part, _ = prefix.removeprefix(MARK).decode().split("/")
-    return Space(view, type, Part(part))
+    return Space(view, type, SpacePart(part))

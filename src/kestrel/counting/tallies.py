@@ -18,7 +18,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.fields import NamedFields
 from kestrel.counting.shelf import Shelf, weight
-from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, LIMB_BITS, VIEW_KEYS, Part, Space, split_space
+from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, LIMB_BITS, VIEW_KEYS, Space, SpacePart, split_space
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text, utf8
 from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.limits import MIB
@@ -106,16 +106,16 @@ class Tallies:
         if space == CAMPAIGNS:
             return self.campaigns
         if space not in (tallies := self._others.setdefault(space.view, {})):
-            tallies[space] = _native.Tally(VIEW_KEYS) if space.part == Part.BASIC else _native.Tally(0, True)
-            if space.part in (Part.COUNTED, Part.SUMMED):
+            tallies[space] = _native.Tally(VIEW_KEYS) if space.part == SpacePart.BASIC else _native.Tally(0, True)
+            if space.part in (SpacePart.COUNTED, SpacePart.SUMMED):
                 self._list_type(space, tallies[space])
         return tallies[space]
 
     def _list_type(self, space: Space, tally: _native.Tally) -> None:
         types = self._types.setdefault(space.view, [])
         if tally not in [each[2] for each in types]:
-            rare = self._tally(space._replace(part=Part.RARE))
-            insort(types, (space.type.encode(), space.part == Part.SUMMED, tally, rare))
+            rare = self._tally(space._replace(part=SpacePart.RARE))
+            insort(types, (space.type.encode(), space.part == SpacePart.SUMMED, tally, rare))
 
     def _each(self) -> list[tuple[Space, _native.Tally]]:
         return [(CAMPAIGNS, self.campaigns), *(item for each in self._others.values() for item in each.items())]
@@ -160,7 +160,7 @@ class Tallies:
             measures = np.stack([batch.column(name).to_numpy() for name in COUNT_NAMES], axis=1, dtype=INT64)
             for space, some in spaces.items():
                 self._load(space, Addition(advertiser, names, minute, None, some, measures))
-                if space.view and space.part == Part.BASIC:  # A row earns as much memory as its events did.
+                if space.view and space.part == SpacePart.BASIC:  # A row earns as much memory as its events did.
                     self._added += max(0, int(measures[some].sum()) - int(some.sum()))
             if self._others:
                 self._apply_overflow(int(minute.min()), int(minute.max()) + 1)
@@ -408,7 +408,7 @@ def differing(old: pa.Table, new: pa.Table) -> tuple[str, ...]:
 
 def _typed_rows(
     fields: NamedFields, epoch: Epoch, kinds: Kinds, where: Mask
-) -> dict[tuple[str, Part], tuple[Mask, NDArray[np.int64]]]:
+) -> dict[tuple[str, SpacePart], tuple[Mask, NDArray[np.int64]]]:
     """For each type and part that gets rows: the records that add to it, and every record's four measures."""
     rows, types = {}, fields.types
     for number, name in enumerate(types.names):
@@ -417,8 +417,8 @@ def _typed_rows(
             continue
         valid, measures = some & (kinds < _INVALID), np.empty((len(where), len(COUNT_NAMES)), INT64)
         amounts = np.zeros(len(where), INT64) if field is None else fields.amounts(field, valid)
-        rows[name, Part.COUNTED if field is None else Part.SUMMED] = some, measures
+        rows[name, SpacePart.COUNTED if field is None else SpacePart.SUMMED] = some, measures
         if _native.typed_measures(some, valid, amounts, LIMB_BITS, measures):
-            rows[name, Part.RARE] = rare = np.empty_like(some), np.empty_like(measures)
+            rows[name, SpacePart.RARE] = rare = np.empty_like(some), np.empty_like(measures)
             _native.rare_measures(amounts, LIMB_BITS, *rare)
     return rows

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from kestrel.billing.usage import Usage
 from kestrel.counting.figures import tallies_of
-from kestrel.counting.spaces import CAMPAIGNS, Part, Space
+from kestrel.counting.spaces import CAMPAIGNS, Space, SpacePart
 from kestrel.epochs import orders
 from kestrel.epochs.describing import all_orders
 from kestrel.epochs.host import Host
@@ -107,7 +107,7 @@ def _before_and_after(counts: tuple[int, ...], types: dict[str, tuple[int, ...]]
         for name, measures in types.items():
             kind, part = name.split("/")
             first, second, third, fourth = measures[4 * side : 4 * side + 4]
-            rows[Space("", kind, Part(part))] = {"": (first, second, third, fourth)}
+            rows[Space("", kind, SpacePart(part))] = {"": (first, second, third, fourth)}
         usage = Usage.of(tallies_of(rows)[""])
         return {"impressions": impressions, "clicks": clicks} | ({"types": usage.types} if usage.types else {})
 

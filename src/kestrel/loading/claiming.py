@@ -31,7 +31,7 @@ from kestrel.loading.fingerprints import Comparison, Hashed, hashed, without_row
 from kestrel.loading.rowids import numbers_in
 from kestrel.loading.rows import Events, Integers, Reject
 from kestrel.loading.screening import Reasons, Screen
-from kestrel.loading.source import Part, Source, read_next, usable_parts
+from kestrel.loading.source import FilePart, Source, read_next, usable_parts
 from kestrel.sources import wire
 from kestrel.sources.wire import BEGUN_WITH_COPIES, SOURCES_IN_COMMAND, Answer, Claim, Fingerprint, check_name
 
@@ -64,9 +64,9 @@ class Spool:
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._writing = file, threading.Lock()
 
-    def add(self, last_line: int, events: Events) -> Part:
+    def add(self, last_line: int, events: Events) -> FilePart:
         read = self.keep(events.lines, events.json, events.rejects)
-        return Part(last_line, lambda: Events(*read()))
+        return FilePart(last_line, lambda: Events(*read()))
 
     def keep(self, *values: object) -> Callable[[], Any]:
         """Returns what reads them back."""
@@ -93,7 +93,7 @@ class Claimant:
     ) -> None:
         self._transport, self._screen, self._call = transport, screen, screen.call
         self._spool, self._apart_from, self._count_again = spool, [*apart_from], count_again
-        self._parts: dict[Source, list[Part]] = {}
+        self._parts: dict[Source, list[FilePart]] = {}
         self._answered_at = 0.0
         self._recorded = Claim({})
         self._new_rows: dict[Source, list[Callable[[], Any]]] = {}
@@ -152,7 +152,7 @@ class Claimant:
         body = msgspec.json.encode(trimmed(claim))
         return bool((await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"])
 
-    def parts(self, source: Source, from_line: int) -> Iterator[Part]:
+    def parts(self, source: Source, from_line: int) -> Iterator[FilePart]:
         """Those that were recorded, and that reach `from_line`."""
         for number, part in enumerate(parts := self._parts[source], 1):
             source.bytes_read = (source.size or 0) * number // len(parts)
@@ -172,7 +172,7 @@ class Claimant:
         return answers
 
     async def _read(
-        self, name: str, source: Source, parts: Iterator[Part], answer: Answer
+        self, name: str, source: Source, parts: Iterator[FilePart], answer: Answer
     ) -> tuple[wire.Source | None, Comparison]:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
@@ -198,9 +198,9 @@ class Claimant:
         return found, comparison
 
     async def _spool_all(
-        self, source: Source, parts: Iterator[Part], answer: Answer, comparison: Comparison
-    ) -> list[Part]:
-        def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
+        self, source: Source, parts: Iterator[FilePart], answer: Answer, comparison: Comparison
+    ) -> list[FilePart]:
+        def convert(part: FilePart) -> tuple[FilePart, Hashed, list[Reject]]:
             now = answer.after(round(1000 * (monotonic() - self._answered_at)))  # A pipe may take hours.
             events, hashes = hashed(part, now, source.mapping, comparison.was_taken)
             new = (each[hashes.is_new] for each in (hashes.indexes, hashes.rows, hashes.events))
@@ -208,8 +208,8 @@ class Claimant:
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
         self._new_rows[source] = []
-        spooled: list[Part] = []
-        converting: deque[asyncio.Future[tuple[Part, Hashed, list[Reject]]]] = deque()
+        spooled: list[FilePart] = []
+        converting: deque[asyncio.Future[tuple[FilePart, Hashed, list[Reject]]]] = deque()
         try:
             while (part := await read_next(parts)) or converting:
                 if part:
@@ -233,7 +233,7 @@ def _doubtful(part: Hashed, answer: Answer) -> Reasons:
     return dict.fromkeys(part.indexes[part.is_new & is_doubtful].tolist(), _MAY_COUNT)
 
 
-def _without(part: Part, hashes: Hashed, reasons: Reasons, source: Source) -> tuple[Part, Hashed]:
+def _without(part: FilePart, hashes: Hashed, reasons: Reasons, source: Source) -> tuple[FilePart, Hashed]:
     """Rejects new rows of a spooled part."""
 
     def convert() -> Events:
@@ -243,4 +243,4 @@ def _without(part: Part, hashes: Hashed, reasons: Reasons, source: Source) -> tu
 
     if not (own := reasons and {row: reasons[row] for row in hashes.indexes.tolist() if row in reasons}):
         return part, hashes
-    return Part(part.last_line, convert), hashes._replace(is_new=hashes.is_new & ~np.isin(hashes.indexes, [*own]))
+    return FilePart(part.last_line, convert), hashes._replace(is_new=hashes.is_new & ~np.isin(hashes.indexes, [*own]))

@@ -19,7 +19,7 @@ from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted
 from kestrel.loading.rowids import RowIds, numbers_in
 from kestrel.loading.rows import Events, Integers, Mask, Reject
-from kestrel.loading.source import Part
+from kestrel.loading.source import FilePart
 from kestrel.names import partition_of
 from kestrel.sources import wire
 from kestrel.sources.wire import BEGUN_WITH_COPIES, BLOCKS, REJECTED_BYTES, SPAN, TIME_BITS, Answer, Fingerprint
@@ -47,7 +47,7 @@ class Hashed(NamedTuple):
     """Whether this import takes it, and no earlier one has."""
 
 
-def hashed(part: Part, answer: Answer, mapping: Mapping, was_taken: Mask) -> tuple[Events, Hashed]:
+def hashed(part: FilePart, answer: Answer, mapping: Mapping, was_taken: Mask) -> tuple[Events, Hashed]:
     """Also returns the events to send. It rejects those that the cluster would, so that their rows aren't taken."""
     events = part.convert()
     columns, valid, reasons = events.decoded(mapping.added_types or ())

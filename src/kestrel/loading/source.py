@@ -71,7 +71,7 @@ class Layout:
 
 
 @dataclass(frozen=True)
-class Part:
+class FilePart:
     """Some lines of a file. Converting them is the slow half, and may run on any thread."""
 
     last_line: int
@@ -155,7 +155,7 @@ class Source:
         is_stdin = self.name == "-"
         return io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin))
 
-    def parts(self) -> Generator[Part]:
+    def parts(self) -> Generator[FilePart]:
         self.row_ids = RowIds(self.mapping.id_salt, self.id_seed)
         row_ids = self.row_ids if self.mapping.make_ids else None
         column, is_first = LastColumn(self.mapping), True
@@ -186,14 +186,14 @@ class Source:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
             self.bytes_read = self.size or 0
 
-    def _part(self, last_line: int, batch: Rows | Events, doubt: str, is_first: bool) -> Part:
+    def _part(self, last_line: int, batch: Rows | Events, doubt: str, is_first: bool) -> FilePart:
         convert = partial(self._convert, batch, doubt)
         others = unhashed(batch) if self.mapping.make_ids and isinstance(batch, Rows) else None
         flaws = batch.flaws if isinstance(batch, Rows) else {}
         is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.names)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
         marks = None if self.size is None else self._first_marks
-        return Part(last_line, convert, others, flaws, for_digest, is_first, marks)
+        return FilePart(last_line, convert, others, flaws, for_digest, is_first, marks)
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
@@ -276,7 +276,7 @@ class Source:
         return "ndjson" if says_lines else "csv"
 
 
-def parts_from(source: Source, from_line: int) -> Generator[Part]:
+def parts_from(source: Source, from_line: int) -> Generator[FilePart]:
     """The parts that reach that line."""
     with closing(source.parts()) as parts:
         for part in parts:
@@ -284,14 +284,14 @@ def parts_from(source: Source, from_line: int) -> Generator[Part]:
                 yield part
 
 
-def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
+def usable_parts(source: Source, from_line: int = 1) -> Iterator[FilePart]:
     with closing(parts_from(source, from_line)) as parts:
         for part in parts:
             check_start(source, part)
             yield part
 
 
-def check_start(source: Source, part: Part) -> None:
+def check_start(source: Source, part: FilePart) -> None:
     """Raises if no row at the start of the file can be read.
 
     That means wrong options rather than bad rows, and one message serves better than a million rejects.
@@ -303,9 +303,9 @@ def check_start(source: Source, part: Part) -> None:
             raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
 
 
-async def read_next(parts: Iterator[Part]) -> Part | None:
+async def read_next(parts: Iterator[FilePart]) -> FilePart | None:
     """Reads on a thread that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
-    future: Future[Part | None] = Future()
+    future: Future[FilePart | None] = Future()
     future.set_running_or_notify_cancel()
 
     def read() -> None:

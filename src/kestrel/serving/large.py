@@ -23,7 +23,7 @@ from kestrel.archive.series import Integers
 from kestrel.counting.cells import Cells
 from kestrel.counting.figures import tallies_of
 from kestrel.counting.schedule import partly_summed
-from kestrel.counting.spaces import OVERFLOW, Part, Space
+from kestrel.counting.spaces import OVERFLOW, Space, SpacePart
 from kestrel.counting.tallies import CopiedWindow
 from kestrel.errors import Invalid
 from kestrel.serving import calendar, render, top
@@ -131,7 +131,7 @@ def _scan(store: FileStore, captured: Capture, needs_keys: bool = False) -> _Sca
 
     overflows = {bisect_right(query.edges, minute) - 1 for minute in keyless}
     used = [space for space in rows | totals if len(rows.get(space, ())) or (space in totals and totals[space].any())]
-    table = Table(fields).with_types((space.type, space.part != Part.COUNTED) for space in used if space.type)
+    table = Table(fields).with_types((space.type, space.part != SpacePart.COUNTED) for space in used if space.type)
     summed = partly_summed(timeline.schedule, query.edges) if query.rollup else {}
     table = table.with_types((name, True) for types in summed.values() for name in types)
     return _Scanned(_windows(query, rows, names, totals, summed, overflows), marks, ranked, table)

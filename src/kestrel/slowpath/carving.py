@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from kestrel import levels
 from kestrel.archive.ancestry import inherited_from
 from kestrel.archive.parquet import Group, Origin, groups_of, origin_of
-from kestrel.archive.scan import Part, Reading, Selection
+from kestrel.archive.scan import Reading, ScanPart, Selection
 from kestrel.archive.series import Integers
 from kestrel.archive.sharing import ARCHIVE_PERIOD, is_scattered
 from kestrel.counting.routing import are_in_share
@@ -24,7 +24,7 @@ from kestrel.storage.store import FileStore, MissingFiles, Source, partition_of_
 from kestrel.timeline.absences import Range, joined, outside
 from kestrel.timeline.files import FileRef
 
-_Piece = tuple[Part, Integers]
+_Piece = tuple[ScanPart, Integers]
 
 
 class Search(Struct, frozen=True):
@@ -109,12 +109,12 @@ def meet(one: FileRef | Group, other: FileRef | Group) -> bool:
     return one.start < other.end and other.start < one.end and one.first <= other.last and other.first <= one.last
 
 
-def _candidates(store: FileStore, search: Search) -> list[Part]:
+def _candidates(store: FileStore, search: Search) -> list[ScanPart]:
     def lacks_rivals(origin: Origin) -> bool:
         apart = (file.version <= origin.position and inherited_from(origin, file) is None for file in search.rivals)
         return origin.names_all and all(apart)
 
-    def is_of_share(part: Part) -> bool:
+    def is_of_share(part: ScanPart) -> bool:
         if origin := origin_of(part.path):
             return origin.share == share and (origin.position >= search.merged_after or lacks_rivals(origin))
         if search.needs_origin or not _is_near(part, lost):
@@ -126,11 +126,11 @@ def _candidates(store: FileStore, search: Search) -> list[Part]:
     return [part for part in _parts(sources) if is_of_share(part)]
 
 
-def _is_near(part: Part, lost: Sequence[FileRef]) -> bool:
+def _is_near(part: ScanPart, lost: Sequence[FileRef]) -> bool:
     return any(meet(part.group, file) for file in lost)
 
 
-def _descendants(lost: Sequence[FileRef], parts: Sequence[Part]) -> tuple[set[Source], dict[str, list[Range]]]:
+def _descendants(lost: Sequence[FileRef], parts: Sequence[ScanPart]) -> tuple[set[Source], dict[str, list[Range]]]:
     """The files that descend from a lost archive, and `Carved.inherited`."""
     inherited, paths = dict[str, list[Range]](), set[Source]()
     for path, minute in {part.path: part.group.start for part in parts}.items():
@@ -142,7 +142,7 @@ def _descendants(lost: Sequence[FileRef], parts: Sequence[Part]) -> tuple[set[So
     return paths, inherited
 
 
-def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int) -> list[_Piece]:
+def _find(store: FileStore, search: Search, parts: Sequence[ScanPart], start: int) -> list[_Piece]:
     """Several salvaged archives may hold a record. It is taken from the first."""
     listed, pieces = Selection().parts(store, [*search.others, *search.found]) if parts else [], list[_Piece]()
     for part in parts:
@@ -161,14 +161,14 @@ def _find(store: FileStore, search: Search, parts: Sequence[Part], start: int) -
     return pieces
 
 
-def _unexpired(store: FileStore, search: Search, parts: Sequence[Part]) -> list[_Piece]:
+def _unexpired(store: FileStore, search: Search, parts: Sequence[ScanPart]) -> list[_Piece]:
     """All of the lost records that have not expired, or none, from the merges that name no ancestors.
 
     Merges take whole archives. So one that has a record of an archive that was listed by then has all its others.
     """
     lost, published = search.lost, [file.version for file in search.lost]
 
-    def is_heir(part: Part) -> bool:
+    def is_heir(part: ScanPart) -> bool:
         origin = origin_of(part.path)
         if origin is None or origin.start > search.start or origin.position < max(published):
             return False
@@ -185,7 +185,7 @@ def _unexpired(store: FileStore, search: Search, parts: Sequence[Part]) -> list[
     return pieces if is_shown.all() else []
 
 
-def _may_be_of(files: Sequence[FileRef], part: Part) -> Mask:
+def _may_be_of(files: Sequence[FileRef], part: ScanPart) -> Mask:
     """For each file, the part's records that lie within its minutes and positions."""
     position, minute, within = _positions(part), _minutes(part), np.zeros((len(files), part.group.rows), np.bool_)
     for row, file in zip(within, files, strict=True):
@@ -194,7 +194,7 @@ def _may_be_of(files: Sequence[FileRef], part: Part) -> Mask:
     return within
 
 
-def _merged_at(part: Part) -> int:
+def _merged_at(part: ScanPart) -> int:
     return origin.position if (origin := origin_of(part.path)) else 0
 
 
@@ -202,15 +202,15 @@ def _rows_in(pieces: Sequence[_Piece]) -> int:
     return sum(len(rows) for _, rows in pieces)
 
 
-def _minutes(part: Part) -> Integers:
+def _minutes(part: ScanPart) -> Integers:
     return np.asarray(Reading(part).stored("time").to_numpy() // MINUTE_MS)
 
 
-def _parts(sources: Sequence[Source]) -> Iterator[Part]:
+def _parts(sources: Sequence[Source]) -> Iterator[ScanPart]:
     for path in sources:
         with contextlib.suppress(Damaged, MissingFiles):  # Its job may never have finished it.
-            yield from (Part(path, number, group) for number, group in enumerate(groups_of(path)))
+            yield from (ScanPart(path, number, group) for number, group in enumerate(groups_of(path)))
 
 
-def _positions(part: Part) -> Integers:
+def _positions(part: ScanPart) -> Integers:
     return np.asarray(Reading(part).stored("position").to_numpy())

@@ -19,7 +19,7 @@ from kestrel.archive.merge import merge_pages
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.parquet import Origin
 from kestrel.archive.records import Packer
-from kestrel.archive.scan import Part, Reading, Selection
+from kestrel.archive.scan import Reading, ScanPart, Selection
 from kestrel.archive.series import Series, group_rows, in_space, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, is_scattered, pools
 from kestrel.archive.splice import splice
@@ -369,14 +369,14 @@ def _join_pieces(
     return joined
 
 
-def _have_good_groups(archives: Mapping[FileRef, Sequence[Part]]) -> bool:
+def _have_good_groups(archives: Mapping[FileRef, Sequence[ScanPart]]) -> bool:
     groups = [part.group for parts in archives.values() for part in parts]
     rows, size = sum(group.rows for group in groups), sum(group.size for group in groups)
     quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
     return rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
 
 
-def in_rewrites(items: Iterable[T], parts_of: Callable[[T], Sequence[Part]], scale: float = 1) -> Iterator[list[T]]:
+def in_rewrites(items: Iterable[T], parts_of: Callable[[T], Sequence[ScanPart]], scale: float = 1) -> Iterator[list[T]]:
     """As many at a time as `rewrite_records` may hold, and at least one."""
     batch, rows, size = list[T](), 0, 0
     for item in items:

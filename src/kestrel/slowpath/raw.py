@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import ScanPart, Selection
 from kestrel.archive.series import Series
 from kestrel.archive.tally import count_batches, count_parts
 from kestrel.counting.columns import SCHEMA, Columns
@@ -59,7 +59,7 @@ def _unarchived(events: Columns) -> pa.Table:
     return pa.table(list(columns), schema=_RECORD)
 
 
-def _archived(parts: Sequence[Part], selection: Selection, limit: int) -> Iterator[pa.Table]:
+def _archived(parts: Sequence[ScanPart], selection: Selection, limit: int) -> Iterator[pa.Table]:
     """The first `limit` + 1 selected records. Their positions are found first, so that few groups are read whole."""
     positions, through, holding = np.empty(0, np.int64), selection.through, []
     for part in sorted(parts, key=lambda part: part.group.first):

@@ -13,7 +13,7 @@ from kestrel import limits
 from kestrel.archive import packing, sharing
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
-from kestrel.archive.scan import END_OF_LOG, Part, Selection
+from kestrel.archive.scan import END_OF_LOG, ScanPart, Selection
 from kestrel.archive.series import Series, distinct
 from kestrel.archive.tally import (
     Counted,
@@ -304,7 +304,7 @@ def _count(
     return counts, events, counter.caught if isinstance(counter, Catcher) else {}
 
 
-def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
+def _narrow(selection: Selection, parts: Sequence[ScanPart]) -> Selection:
     """To the minutes in which the parts have selected records. In a later round there are few."""
     minutes = [distinct(selection.open(part).events().minute) for part in parts]
     return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))

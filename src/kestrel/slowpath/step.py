@@ -19,7 +19,7 @@ from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer, Records
 from kestrel.archive.refold import NEVER_SPREAD, adopt_runs, restore_fold, skip_over
 from kestrel.archive.runs import discard_run, write_run
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import ScanPart, Selection
 from kestrel.archive.schema import EVENT_FIELDS
 from kestrel.archive.series import Integers, distinct, group_rows, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, step_edges
@@ -441,7 +441,7 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     return _Rolling(fold, step.closed_until, [step.after], step.after, step.schedule[-1][1].number, basis, imported)
 
 
-def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
+def _fold_log(step: Step, state: _Rolling, deferred: Sequence[ScanPart]) -> _Folded:
     """The deferred records and the step's own, and the position and log time that it reaches."""
     entries, is_stripe = _entries(step), step.lineage.share is not None
     most = sum(each.events for each in step.stretches) if is_stripe else step.through - step.after

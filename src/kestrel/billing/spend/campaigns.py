@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from kestrel.archive.series import key_range, split_key
 from kestrel.billing.spend.messages import Live
 from kestrel.counting.definition import COUNT_NAMES
-from kestrel.counting.spaces import CAMPAIGNS, Part, Space
+from kestrel.counting.spaces import CAMPAIGNS, Space, SpacePart
 
 Numbers = NDArray[np.int64]
 
@@ -92,7 +92,7 @@ class Campaigns:
         if space == CAMPAIGNS:
             return own
         parts = []
-        for first in (0,) if space.part == Part.COUNTED else (0, 2):
+        for first in (0,) if space.part == SpacePart.COUNTED else (0, 2):
             prefix = _PAIR + bytes([self.pairs.setdefault((space, first), len(self.pairs))])
             numbers = self.numbers([*map(prefix.__add__, keys)])
             parts.append(Entries(numbers.take(key), minute, measures[first], measures[first + 1], events * (not first)))

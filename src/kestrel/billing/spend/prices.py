@@ -26,7 +26,7 @@ _SHIFT = 32
 """Two numbers make one key: the first goes above this many bits."""
 
 
-class Part(NamedTuple):
+class PricedPart(NamedTuple):
     """Minutes of today in which an advertiser has one set of prices."""
 
     start: int
@@ -47,7 +47,7 @@ class Account(NamedTuple):
     opening: bytes
     """Its JSON up to the first campaign."""
     digits: int
-    parts: list[Part]
+    parts: list[PricedPart]
     end: int
     valid_until: int
 
@@ -65,7 +65,7 @@ def open_account(advertiser: str, tariff: Tariff, minute: int, campaigns: Campai
     return Account(opening, now.digits, parts, end, min(end, tariff.next_change(minute) or end))
 
 
-def part_at(advertiser: str, tariff: Tariff, first: int, now: int, campaigns: Campaigns) -> Part:
+def part_at(advertiser: str, tariff: Tariff, first: int, now: int, campaigns: Campaigns) -> PricedPart:
     """Minutes without rates cost nothing."""
     rates, prefix = tariff.rates_at(first), key_range(advertiser)[0]
     own, cpm, cpc, revision = rates.campaigns, rates.cpm, rates.cpc, tariff.at(first)
@@ -77,7 +77,7 @@ def part_at(advertiser: str, tariff: Tariff, first: int, now: int, campaigns: Ca
     types = {
         name: [price, *(each.prices.get(name, price) for each in own.values())] for name, price in defaults.items()
     }
-    return Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None, types)
+    return PricedPart(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None, types)
 
 
 class Lines(NamedTuple):
@@ -136,7 +136,7 @@ class Totals(NamedTuple):
 class PriceList:
     def __init__(self, accounts: Mapping[int, Account]) -> None:
         # A first part that nobody has, so that every search finds one.
-        nobody = -1, 0, Part(0, np.empty(0, np.int64), pa.array(["0"]), pa.array(["0"]))
+        nobody = -1, 0, PricedPart(0, np.empty(0, np.int64), pa.array(["0"]), pa.array(["0"]))
         owned = [
             nobody,
             *((number, each.end, part) for number, each in sorted(accounts.items()) for part in each.parts),

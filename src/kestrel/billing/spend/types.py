@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from kestrel.billing.spend.campaigns import Numbers
 from kestrel.counting.fields import sum_texts
-from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Part, Space
+from kestrel.counting.spaces import FINE_UNITS, LIMB_BITS, Space, SpacePart
 
 COUNT, _BILLIONTHS, _SUM = pa.decimal256(19, 0), pa.decimal256(35, 0), pa.decimal256(35, 9)
 
@@ -32,12 +32,16 @@ class TypeLines(NamedTuple):
     def of(cls, name: str, pairs: Pairs, basic: Numbers | None, lines: int) -> "TypeLines":
         """`basic` has the valid events, if they are impressions or clicks."""
 
-        def pair(part: Part, first: int = 0) -> Numbers:
+        def pair(part: SpacePart, first: int = 0) -> Numbers:
             return pairs.get((Space("", name, part), first), np.zeros((2, lines), np.int64))
 
-        summed, (low, middle), (missing, high) = pair(Part.SUMMED)[0], pair(Part.SUMMED, 2), pair(Part.RARE)
-        valid = summed + pair(Part.COUNTED)[0] if basic is None else basic
-        return cls(valid, summed - missing, summed, low, middle, high, pair(Part.RARE, 2)[0])
+        summed, (low, middle), (missing, high) = (
+            pair(SpacePart.SUMMED)[0],
+            pair(SpacePart.SUMMED, 2),
+            pair(SpacePart.RARE),
+        )
+        valid = summed + pair(SpacePart.COUNTED)[0] if basic is None else basic
+        return cls(valid, summed - missing, summed, low, middle, high, pair(SpacePart.RARE, 2)[0])
 
     @property
     def sum(self) -> pa.Array:

@@ -134,7 +134,7 @@ static inline uint8_t *write_count(uint8_t *out, Slice label, uint64_t count) {
     return end;
 }
 
-/* The sheets that hold one minute's added and summed types. `spaces.Part` says what their counts are. */
+/* The sheets that hold one minute's added and summed types. `spaces.SpacePart` says what their counts are. */
 typedef struct {
     struct {
         Slice name;
