@@ -98,7 +98,9 @@ def test_a_native_write_sends_nothing_after_its_deadline(left_s, unsent):
 
 def test_a_strained_node_asks_for_long_turns(batched, stage, monkeypatch):
     asked = []
-    monkeypatch.setattr(Linger, "update", lambda linger, requests, work, senders, is_dear, now: asked.append(is_dear))
+    monkeypatch.setattr(
+        Linger, "update", lambda linger, requests, work, senders, turns_are_costly, now: asked.append(turns_are_costly)
+    )
     stage.ingest.strain = lambda: 1.0
     assert batched.send(post("third")).read().status == 200 and asked[-1]
 

@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.log.logtime import HALTING, LEAP_MS, Doubt, Face, Sample, Watch, read_clocks
+from kestrel.log.logtime import HALTING, LEAP_MS, ClockMonitor, Doubt, Face, Sample, read_clocks
 from kestrel.log.timing import Now
 
 TRUE = 1_800_000_000_000
@@ -60,7 +60,7 @@ class Trio:
         self.log_time, self.true = TRUE, TRUE + down_ms
         self.wall, self.monotonic, self.asleep = [0, 0, 0], [0, 0, 0], 0.0
         self.trusted = [0, 0, self.true if trusted else 0]
-        self.watches = [Watch(self.now(index)) for index in range(3)]
+        self.watches = [ClockMonitor(self.now(index)) for index in range(3)]
 
     def now(self, index):
         monotonic = (self.true - TRUE + self.monotonic[index]) / 1000 - self.asleep
@@ -154,7 +154,7 @@ def test_an_operators_word_does_not_cover_a_later_jump():
 def test_clocks_that_booted_behind_the_log_can_be_set_right(down_ms, behind):
     trio = Trio(down_ms)
     trio.wall = [-behind] * 3
-    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    trio.watches = [ClockMonitor(trio.now(index)) for index in range(3)]
     assert trio.run(100) == {Doubt.BEHIND}
     trio.wall = [0, 0, 0]
     assert trio.run(11) <= {Doubt.LEAP, None}
@@ -167,7 +167,7 @@ def test_clocks_that_booted_behind_the_log_can_be_set_right(down_ms, behind):
 def test_clocks_that_booted_a_little_behind_may_only_step_a_little(then, doubts):
     trio = Trio()
     trio.wall = [-120_000] * 3
-    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    trio.watches = [ClockMonitor(trio.now(index)) for index in range(3)]
     assert trio.run(30) == {Doubt.BEHIND}
     trio.wall = [then] * 3
     assert trio.run(30) == doubts
@@ -183,7 +183,7 @@ def test_clocks_that_went_back_while_running_are_still_doubted_if_they_overshoot
 
 @pytest.mark.parametrize(("own", "other"), [(-30 * DAY, 0), (0, -30 * DAY), (0, 30 * DAY)])
 def test_a_log_takes_no_first_time_from_two_clocks_that_are_far_apart(own, other):
-    watch = Watch(now := Now(0, TRUE + own))
+    watch = ClockMonitor(now := Now(0, TRUE + own))
     first, second = ((Sample(TRUE + offset, 0, 0), Face(TRUE + offset)) for offset in (other, 0))
     assert watch.date(now, 0, [first]) == (0, TRUE + max(own, other), Doubt.SPLIT)
     assert watch.date(now, 0, [first, second]) == (TRUE, TRUE, None)
@@ -194,7 +194,7 @@ def test_a_log_takes_no_first_time_from_two_clocks_that_are_far_apart(own, other
 def test_one_clock_that_steps_just_after_real_downtime_holds_nothing_up(index, at_boot, then):
     trio = Trio(5 * HOUR)
     trio.wall[index] = at_boot
-    trio.watches = [Watch(trio.now(each)) for each in range(3)]
+    trio.watches = [ClockMonitor(trio.now(each)) for each in range(3)]
     trio.run(2)
     trio.wall[index] = then
     assert trio.run(10) == {Doubt.LEAP, None}
@@ -291,7 +291,7 @@ def test_log_time_follows_a_backlog_through_a_gap():
 def test_wrong_clocks_are_not_believed_when_their_senders_have_been_heeded_for_an_hour():
     trio = Trio()
     trio.wall = [3 * DAY] * 3
-    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    trio.watches = [ClockMonitor(trio.now(index)) for index in range(3)]
     for _ in range(3700):
         doubts = trio.run(1)
         assert trio.log_time <= trio.true

@@ -9,7 +9,7 @@ from kestrel.archive.tally import counted_in
 from kestrel.cluster import rebuild
 from kestrel.counting.fold import Fold
 from kestrel.log.leader import Leader
-from kestrel.log.logtime import Watch
+from kestrel.log.logtime import ClockMonitor
 from kestrel.log.messages import Ack
 from kestrel.log.replica import Replica
 from kestrel.log.route import Witness
@@ -112,7 +112,7 @@ def believing_the_leaders_monotonic_clock():
 
 
 def following_any_jump_of_the_clocks():
-    return patch.object(Watch, "_question", lambda *_: None)
+    return patch.object(ClockMonitor, "_question", lambda *_: None)
 
 
 def a_recovery_that_opens_a_term_without_sealing():

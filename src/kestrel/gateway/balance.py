@@ -1,7 +1,7 @@
 """A gateway that is busier than its peers sends some of its senders away, so that roles divide themselves.
 
 The leader of the largest advertiser has several times the others' work, and nearly every request waits for it.
-A sender that moves must connect anew, which is dear under TLS. So only a lasting difference moves any, and few at a
+A sender that moves must connect anew, which is costly under TLS. So only a lasting difference moves any, and few at a
 time. See `journal/tls-in-the-node.md`.
 """
 

@@ -31,7 +31,7 @@ _PATIENT_S = 4.0
 """Those that are still there after this long get every other turn, so that a stream of newcomers can't starve them."""
 _CROWD, _CROWDED_S = 16, 3.0
 _RETRY_BYTES = 128
-"""So short an answer only asks for another hello, which is the dear one and must wait its turn again."""
+"""So short an answer only asks for another hello, which is the costly one and must wait its turn again."""
 _READ_BYTES = 16 * limits.KIB
 
 Adopt = Callable[[socket.socket, bytes, Session], None]
@@ -47,7 +47,7 @@ class _Handshake:
     cpu_s: float = 0.0
     unsent: bytes = b""
     is_answered: bool = False
-    """The dear part is done, and its client may already be waiting for a request's answer."""
+    """The costly part is done, and its client may already be waiting for a request's answer."""
     is_complete: bool = False
     is_light: bool = False
     """It had its turn while a light address waited."""
@@ -169,7 +169,7 @@ class Handshakes:
 
     def _is_crowded(self, now: float) -> bool:
         """Call it for each new handshake. A crowd may wait together, or come one by one, as senders that move do."""
-        if len(self._new) > _CROWD:  # It outlasts the queue, or dear handshakes would fill the time that was freed.
+        if len(self._new) > _CROWD:  # It outlasts the queue, or costly handshakes would fill the time that was freed.
             self._crowded_until = now + _CROWDED_S
         is_frequent = now < self._begun_at[0] + _CROWDED_S
         self._begun_at.append(now)

@@ -1,4 +1,4 @@
-"""Which TLS context a handshake gets: the system's own, or for a crowd of dear handshakes, one that asks for P-256.
+"""Which TLS context a handshake gets: the system's own, or for a crowd of costly handshakes, one that asks for P-256.
 
 OpenSSL takes whichever group a client has sent a key for. P-384 costs a node six times as much as asking that client
 for P-256, which all must support (RFC 8446, 9.1). `ssl` can pin a context to one group, but can't rank them. See
@@ -9,9 +9,9 @@ import contextlib
 import ssl
 from typing import Any
 
-_DEAR_S = 0.001
+_COSTLY_S = 0.001
 """Of CPU time. With X25519 or P-256 a handshake takes under a third of that."""
-_DEAREST_S = 0.005
+_LONGEST_SAMPLE_S = 0.005
 """More may have been a garbage collection."""
 _WEIGHT = 1 / 16
 
@@ -23,14 +23,14 @@ class KeyExchange:
         """What each context's recent handshakes took."""
 
     def choose(self, is_crowded: bool) -> ssl.SSLContext:
-        """Asking costs a round trip, and gains nothing if the certificate's key is what makes handshakes dear."""
-        is_worthwhile = self.costs_s[self.usual] > max(_DEAR_S, 2 * self.costs_s[self._pinned])
+        """Asking costs a round trip, and gains nothing if the certificate's key is what makes handshakes costly."""
+        is_worthwhile = self.costs_s[self.usual] > max(_COSTLY_S, 2 * self.costs_s[self._pinned])
         return self._pinned if is_crowded and is_worthwhile else self.usual
 
     def note(self, context: ssl.SSLContext, cpu_s: float) -> None:
         """After a whole handshake. The cost of asking is slowly forgotten, so that it is tried again."""
         self.costs_s[self._pinned] *= 1 - _WEIGHT**2
-        self.costs_s[context] += _WEIGHT * (min(cpu_s, _DEAREST_S) - self.costs_s[context])
+        self.costs_s[context] += _WEIGHT * (min(cpu_s, _LONGEST_SAMPLE_S) - self.costs_s[context])
 
 
 def _allows_p256(server: ssl.SSLContext) -> bool:

@@ -83,7 +83,7 @@ class Session(_sockets.Records):
         incoming, content, size = self._incoming, self._content, 0
         try:
             incoming.write(received)
-            while incoming.pending and not self.is_over:  # Reading on would raise, which is dear.
+            while incoming.pending and not self.is_over:  # Reading on would raise, which is costly.
                 count: int = self._tls.read(_CONTENT_BYTES, content[size:])  # type: ignore[assignment]
                 size += count
                 if not count:

@@ -18,10 +18,10 @@ REQUEST_WORK = 2 * limits.KIB
 OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
 """Once events are being shed, a request that is passed over after this long only fills a turn up to this share.
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
-WASTE_SHARE, MOST_WASTE, DEAR_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
+WASTE_SHARE, MOST_WASTE, LARGE_REFUSED_BODY_BYTES = 0.1, 32 * limits.MIB, 16 * limits.KIB
 """Refused requests may come to this share of the work, apart from a burst of this size. From half of that burst on,
 none is overdue until it must be refused, so more are served and fewer come back. Beyond it, the senders of
-dear ones are turned away. Other senders are too many to get new handshakes, and would wait without an answer."""
+large ones are turned away. Other senders are too many to get new handshakes, and would wait without an answer."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -88,7 +88,7 @@ class Admission:
         self._waste = max(0.0, self._waste - WASTE_SHARE * work)
         for exchange, body in refused:
             self._waste = min(MOST_WASTE, self._waste + REQUEST_WORK + len(body))
-            if self._waste == MOST_WASTE and len(body) > DEAR_BYTES:
+            if self._waste == MOST_WASTE and len(body) > LARGE_REFUSED_BODY_BYTES:
                 exchange.turn_away()
 
     def _has_light(self) -> bool:

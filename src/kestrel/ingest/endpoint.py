@@ -255,10 +255,10 @@ class Ingest:
         exchanges, arrived = self._arrived
         direct_work, taken = sum(direct.sizes) + REQUEST_WORK * len(direct.sizes), direct.exchanges
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
-        is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
-        is_dear |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
+        turns_are_costly = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
+        turns_are_costly |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
         if self.bulk.has_waiting or self.bulk.is_overloaded(now):
-            is_dear = False  # That load is not the live senders'.
+            turns_are_costly = False  # That load is not the live senders'.
             self._window.note_senders([each.head.sender.connection for each in (*taken, *exchanges)], now)
         if self._has_seen_wait:
             exchanges = list(map(with_deadline, exchanges, arrived))
@@ -275,7 +275,7 @@ class Ingest:
         if len(self._awaited_by) <= FEW_LEADERS and not self._is_shedding:
             unanswered = len(exchanges) + sum(len(group.exchanges) for group in self._inflight)
             self._linger.note_unanswered(unanswered, self._connections(), now)
-        self._linger.update(exchanges, offered, self._connections(), is_dear, now)
+        self._linger.update(exchanges, offered, self._connections(), turns_are_costly, now)
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():

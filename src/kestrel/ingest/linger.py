@@ -19,7 +19,7 @@ BUSY_WORK_PER_S = 3 * MIB
 """Beside such a connection, the linger grows with the square of the load, and reaches a whole tick here."""
 SHARE_OF_SENDERS = 0.45
 """At most this share of the connections wait for one turn, so senders that wait for each answer are not held back."""
-SHARE_WHEN_DEAR = 0.7
+SHARE_WHEN_COSTLY = 0.7
 """A node that is short of CPU keeps a whole tick up to this share. Shorter turns would only slow it further."""
 MANY_LEADERS = 40
 """With so many, or while events are shed, a gateway with enough senders lingers for two ticks."""
@@ -39,16 +39,18 @@ class Linger:
         self._reference = "", -math.inf, 0.0
         """A leader's name, when it was last heard, and by how much its clock is ahead."""
 
-    def update(self, requests: list[Exchange], work: int, connections: int, is_dear: bool, now: float) -> None:
+    def update(self, requests: list[Exchange], work: int, connections: int, turns_are_costly: bool, now: float) -> None:
         """After each turn, with what arrived for it."""
         kept, self._updated_at = math.exp((self._updated_at - now) / MEMORY_S), now
         self._requests = self._requests * kept + len(requests) / MEMORY_S
         self._work = self._work * kept + work / MEMORY_S
-        worthwhile_s = min(TICK_S * (1 + is_dear), TICK_S * (self._work / BUSY_WORK_PER_S) ** 2)
+        worthwhile_s = min(TICK_S * (1 + turns_are_costly), TICK_S * (self._work / BUSY_WORK_PER_S) ** 2)
         if worthwhile_s < TICK_S and not self._has_eager_sender(requests, now) and self._requests > 2 * EAGER_PER_S:
             worthwhile_s = TICK_S
         cycle_s = connections / max(1.0, self._requests)
-        harmless_s = max(SHARE_OF_SENDERS * cycle_s, min(TICK_S, SHARE_WHEN_DEAR * cycle_s) if is_dear else 0.0)
+        harmless_s = max(
+            SHARE_OF_SENDERS * cycle_s, min(TICK_S, SHARE_WHEN_COSTLY * cycle_s) if turns_are_costly else 0.0
+        )
         wanted_s = min(worthwhile_s, harmless_s, TICK_S if now < self._hurried_until else math.inf)
         self.period_s = TICK_S * 2.0 ** math.floor(math.log2(wanted_s / TICK_S)) if wanted_s >= _SHORTEST_S else 0.0
 

@@ -73,7 +73,7 @@ HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DI
 
 
 class Face(NamedTuple):
-    """What one replica's clock shows, and what speaks for or against it."""
+    """A replica's report of its clock: the time, and how far that can be trusted."""
 
     wall_ms: int
     stepped_ms: int = 0
@@ -221,8 +221,8 @@ class Senders:
         return now.monotonic - self._missed_at < PROBATION_S and now.monotonic < self._until
 
 
-class Watch:
-    """One replica's memory of the time. A follower shows its `face`, and a leader judges by all three."""
+class ClockMonitor:
+    """Notices jumps of one replica's clock. Followers report their `face`, and a leader dates entries by all."""
 
     def __init__(self, now: Now) -> None:
         self._seen = now.uptime
@@ -254,8 +254,8 @@ class Watch:
         self._booted_ms += forgiven
         return Face(now.wall_ms, max(0, int(stepped - forgiven)), now.trusted_ms, self._since_ms)
 
-    def heed(self, warning_ms: int, now: Now, log_time: int) -> None:
-        """Takes over the memory of a step, so that it outlasts moves, and restarts of some of the replicas."""
+    def adopt_peer_jump(self, warning_ms: int, now: Now, log_time: int) -> None:
+        """Adopts a jump that the leader has seen, so that it is still known after a move or a replica's restart."""
         if warning_ms and self.face(now, log_time).unstepped_ms > warning_ms + STEP_MS:
             self._booted_ms, self._since_ms = warning_ms - now.uptime * 1000, 0
 
@@ -286,7 +286,7 @@ class Watch:
         else:
             self._probation = self.senders = self._store_booted_ms = None
         if doubt:
-            self.heed(self.warning_ms, now, log_time)
+            self.adopt_peer_jump(self.warning_ms, now, log_time)
             return Dating(log_time, reading.latest, doubt)
         if log_time - reading.latest > AGREEMENT_MS:
             doubt = Doubt.BEHIND

@@ -49,7 +49,7 @@ class Append(_Message, frozen=True):
     seen_synced: int = 0
     """How far the leader has heard that the receiver has synced."""
     clock_warning_ms: int = 0
-    """The leader's `Watch.warning_ms`."""
+    """The leader's `ClockMonitor.warning_ms`."""
     grace_s: float = 0.0
     """The leader is short of CPU, so its next heartbeat may be this much later than usual."""
 

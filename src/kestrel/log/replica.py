@@ -16,7 +16,7 @@ from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, Progress
 from kestrel.log.leader import NEVER, Leader
-from kestrel.log.logtime import Watch
+from kestrel.log.logtime import ClockMonitor
 from kestrel.log.messages import (
     Ack,
     Agree,
@@ -72,7 +72,7 @@ class Replica:
         self._follow(route)
         self.plan = Plan(route.partition, route.nodes)
         self.commit = log.base
-        self.watch = Watch(now)
+        self.watch = ClockMonitor(now)
         self.leader: Leader | None = None
         self.candidate: Candidate | None = None
         self.takeovers = 0
@@ -417,7 +417,7 @@ class Replica:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
             self._leaders_grace_s, self.witness = message.grace_s, None
             self._note_seen(message.seen_synced, now)
-            self.watch.heed(message.clock_warning_ms, now, log.last_time)
+            self.watch.adopt_peer_jump(message.clock_warning_ms, now, log.last_time)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before = log.last

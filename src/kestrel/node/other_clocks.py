@@ -16,7 +16,7 @@ from msgspec import Struct
 from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.ingest.stated_clocks import Stated, nearest_to_now
-from kestrel.log.logtime import HEARSAY_S, LEAP_MS, SENDERS_SILENT_S, Senders, Watch
+from kestrel.log.logtime import HEARSAY_S, LEAP_MS, SENDERS_SILENT_S, ClockMonitor, Senders
 from kestrel.times import until_tick
 from kestrel.topics import topic
 
@@ -109,7 +109,7 @@ async def ask_store(node: Node) -> None:
                 watch.hear_store(store_ms, node.now())
 
 
-async def _doubting(node: Node) -> AsyncIterator[list[Watch]]:
+async def _doubting(node: Node) -> AsyncIterator[list[ClockMonitor]]:
     while True:
         await asyncio.sleep(until_tick(EVERY_S))
         replicas = [partition.replica for partition in node.partitions.values()]

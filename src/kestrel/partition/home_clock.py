@@ -3,7 +3,7 @@
 So a stripe takes no event that is too new or too old for its home, and one that begins under wrong clocks is unharmed.
 """
 
-from kestrel.log.logtime import AGREEMENT_MS, BAND_MS, Dating, Doubt, Face, Sample, Watch, read_clocks
+from kestrel.log.logtime import AGREEMENT_MS, BAND_MS, ClockMonitor, Dating, Doubt, Face, Sample, read_clocks
 from kestrel.log.timing import Now
 
 
@@ -21,7 +21,7 @@ class _Relay:
         self.times[time_ms // BAND_MS] = max(time_ms, self.times.get(time_ms // BAND_MS, 0))
 
 
-class HomeClock(Watch):
+class HomeClock(ClockMonitor):
     def __init__(self, now: Now) -> None:
         super().__init__(now)
         self.heard = 0

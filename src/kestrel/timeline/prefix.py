@@ -107,11 +107,11 @@ class Prefix(Struct):
     erased: list[Range] = []
     """The minutes of files that were given up with the only list of their windows."""
     advertisers: dict[str, int] = {}
-    """Whose windows those may be."""
+    """Advertisers that may have had counts in `erased`."""
     unnamed: bool = False
     """A release that noted no advertisers has counted records, and `advertisers` may lack theirs."""
     nameless: list[Range] = []
-    """The minutes that were erased meanwhile."""
+    """The minutes that were erased while `unnamed` was set, so that any advertiser may have had counts in them."""
     revisions: Revisions = []
     refolded: int = 0
     """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""
