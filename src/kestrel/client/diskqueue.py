@@ -18,6 +18,7 @@ from pathlib import Path
 from kestrel.client.backlog import Backlog, Batch
 from kestrel.client.delivery import Rejection
 from kestrel.errors import Conflict, Invalid
+from kestrel.storage.disk import sync_path
 
 MAGIC = b"kestrel-queue "
 HEADER = MAGIC + b"1\n"
@@ -58,14 +59,6 @@ def append(path: Path, content: bytes, sync: bool = False) -> None:
         file.flush()
         if sync and path.is_file():
             os.fsync(file.fileno())
-
-
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class DiskBacklog(Backlog):

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client import diskqueue
+from kestrel.storage.disk import sync_path
 
 QUEUE_SHARE = 16
 """It takes one part in so many of the queue's size: room for one event for each 128 bytes of the queue."""
@@ -74,8 +75,8 @@ class Repeats:
             with suppress(OSError, msgspec.DecodeError):  # The file's sender reports what is wrong with it.
                 events, _damaged = diskqueue.parse(path.read_bytes())
                 left -= len(events)
-                diskqueue.sync_path(path)
-                diskqueue.sync_path(path.parent)
+                sync_path(path)
+                sync_path(path.parent)
                 for event in events:
                     self.add(self.digest(event))
 

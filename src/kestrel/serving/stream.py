@@ -48,18 +48,34 @@ def first_minute(start: int, floor: int, log_time: int) -> int:
     return max(floor, log_time // MINUTE_MS - 60) if start == LAST_HOUR else start
 
 
-class Stream(Feed):
+class AwaitedFeed(Feed):
+    """A feed whose request waits for its first message, so that an error before that becomes the response."""
+
+    __slots__ = ("ready",)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.ready: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
+        """Its first message can be sent, or else why not. That is written, and given its age, on `attach`."""
+
+    def fail(self, error: KestrelError) -> None:
+        if self.ready.done():
+            super().fail(error)
+        else:
+            self.ready.set_result(error)
+            self.close()
+
+
+class Stream(AwaitedFeed):
     __slots__ = (
         "_fields", "_held", "_shown", "after", "attached", "awaits_load", "lacking", "on_attach", "owed", "plain",
-        "ready", "sent_at", "sent_bytes", "start", "started", "subject", "view",
+        "sent_at", "sent_bytes", "start", "started", "subject", "view",
     )  # fmt: skip
     view: View
 
     def __init__(self, subject: Subject, start: int, after: int | None, delta: bool = False) -> None:
         super().__init__()
         self.subject, self.start, self.after = subject, start, after
-        self.ready: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
-        """Its first message can be sent, or else why not. That is written, and given its age, on `attach`."""
         self.on_attach: Callable[[], None] | None = None
         self.attached = self.started = False
         self.awaits_load = False
@@ -181,13 +197,6 @@ class Stream(Feed):
                 self.ready.set_result(None)
             self.send(b": wait\n\n")
             asyncio.get_running_loop().call_later(HEARTBEAT_S, self.keep_waiting)
-
-    def fail(self, error: KestrelError) -> None:
-        if self.ready.done():
-            super().fail(error)
-        else:
-            self.ready.set_result(error)
-            self.close()
 
     def _send(self, moment: Moment, windows: list[bytes]) -> None:
         self.sent_at = time.monotonic()

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
-from kestrel.http.messages import Feed, Outlet
+from kestrel.http.messages import Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import present_end
 from kestrel.serving.host import Asker
@@ -27,7 +27,7 @@ from kestrel.serving.overall.joining import OPENING, as_json, check_size, join_m
 from kestrel.serving.overall.messages import FollowTotals, Names, Share, Totals
 from kestrel.serving.render import MESSAGE_END, SHORTEST_ROW_BYTES, Moment, Tally
 from kestrel.serving.rounds import UPDATE_S, until_update
-from kestrel.serving.stream import HEARTBEAT_S, LAST_HOUR, first_minute
+from kestrel.serving.stream import HEARTBEAT_S, LAST_HOUR, AwaitedFeed, first_minute
 from kestrel.serving.tops import FULL_TOP_S, REVIEW_S
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -44,11 +44,10 @@ GATHER_S = 0.015
 _NO_EVENTS = Tally()
 
 
-class NetworkStream(Feed):
+class NetworkStream(AwaitedFeed):
     def __init__(self, start: int, after: Cursor) -> None:
         super().__init__()
         self.start, self.after, self.arrived = start, after, uptime()
-        self.ready: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
         self.on_attach: Callable[[], None] = lambda: None
         self.attached = False
         self.moment: Moment | None = None
@@ -61,13 +60,6 @@ class NetworkStream(Feed):
         super().attach(outlet)
         self.attached = True
         self.on_attach()
-
-    def fail(self, error: KestrelError) -> None:
-        if self.ready.done():
-            super().fail(error)
-        else:
-            self.ready.set_result(error)
-            self.close()
 
     def write(self, moment: Moment, windows: list[bytes]) -> None:
         self.moment, self.sent_at, is_sent = moment, uptime(), False
