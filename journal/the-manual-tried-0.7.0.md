@@ -69,6 +69,5 @@ What the manual said of earlier releases' data has moved to [one table](../docs/
 
 ## Left as it is
 
-- Status has wrong plurals, such as "1 files".
 - Status names a lost file, but not the nodes that should hold it. One has to ask each node's `/healthz`.
 - `invoice issue --all` prints no ids, so verifying takes an `invoice list` for each advertiser.

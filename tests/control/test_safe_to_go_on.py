@@ -107,7 +107,7 @@ def test_lost_files_are_named_and_can_be_put_back(start_cluster, tmp_path):
     for node in range(3):
         (cluster.node_dir(node) / "files" / "0" / name).replace(tmp_path / name)
     cluster.start()
-    wait_until(lambda: f"critical every copy of 1 files is lost: 0/{name}" in problems(cluster), "the loss to show")
+    wait_until(lambda: f"critical every copy of 1 file is lost: 0/{name}" in problems(cluster), "the loss to show")
     assert "remade" not in problems(cluster)
     assert sum(metric(cluster, "partition_unreadable_files", node) for node in range(3)) == 1
     assert name in waits(cluster, "1s").stderr

@@ -13,12 +13,13 @@ from collections.abc import Iterator
 from typing import Any
 
 from kestrel.cli import options
-from kestrel.cli.output import plural, print_json, print_table, say
+from kestrel.cli.output import print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.client import Client
 from kestrel.serving.table import Table, types_in
 from kestrel.settings import DAY_MINUTES
 from kestrel.times import format_minute, parse_minute
+from kestrel.words import plural
 
 LISTED = 100
 RECOUNT_S = 6 * 3600

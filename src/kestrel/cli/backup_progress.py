@@ -12,7 +12,7 @@ from kestrel.backup.folder import Folder
 from kestrel.backup.in_bucket import InBucket
 from kestrel.backup.work import Transferred
 from kestrel.cli import options
-from kestrel.cli.output import plural, say
+from kestrel.cli.output import say
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.errors import Invalid
@@ -20,6 +20,7 @@ from kestrel.limits import KIB, MIB
 from kestrel.storage.bucket import bucket_url, check_client
 from kestrel.timeline.files import FileRef
 from kestrel.times import parse_duration
+from kestrel.words import plural
 
 T = TypeVar("T")
 

@@ -3,12 +3,13 @@
 from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
-from kestrel.cli.output import note, plural
+from kestrel.cli.output import note
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient, Denied
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Request
 from kestrel.errors import Invalid, KestrelError, Unreachable
+from kestrel.words import plural
 
 T = TypeVar("T")
 

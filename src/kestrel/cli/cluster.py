@@ -24,7 +24,7 @@ import msgspec
 
 from kestrel import levels
 from kestrel.cli import admin_token, configure, options
-from kestrel.cli.output import note, plural, say, whole_file
+from kestrel.cli.output import note, say, whole_file
 from kestrel.client import Client
 from kestrel.client.transport import segment
 from kestrel.cluster.secret_files import read_secret
@@ -33,6 +33,7 @@ from kestrel.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from kestrel.keyring import fingerprint
 from kestrel.timeline.stripes import MOST_STRIPES, home_of
 from kestrel.times import parse_duration
+from kestrel.words import plural
 
 _POLL_S = 0.5
 _ACCEPT_S = 100.0

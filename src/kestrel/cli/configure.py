@@ -5,11 +5,12 @@ import sys
 
 import msgspec
 
-from kestrel.cli.output import plural, say
+from kestrel.cli.output import say
 from kestrel.client import Client
 from kestrel.configure.wire import SEARCH_S, Loss, NewSettings, Outcome
 from kestrel.errors import Conflict, Invalid, Outdated, Unavailable
 from kestrel.times import parse_duration
+from kestrel.words import plural
 
 _NAMED = 20
 

@@ -8,12 +8,13 @@ from typing import Any
 
 from kestrel.cli import options
 from kestrel.cli.listfile import as_sent
-from kestrel.cli.output import note, plural, print_json, print_table, say
+from kestrel.cli.output import note, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.types import added_types, describe_types, events_of
 from kestrel.client import Client
 from kestrel.errors import Invalid, KestrelError
 from kestrel.times import format_minute
+from kestrel.words import plural
 
 CATCHES = {
     "history": "the replayed events",

@@ -15,7 +15,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from kestrel.billing.evidence import SCHEMA, TYPED_SCHEMA
-from kestrel.cli.output import note, plural, whole_file
+from kestrel.cli.output import note, whole_file
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Request, segment
@@ -24,6 +24,7 @@ from kestrel.errors import Expired, Invalid, KestrelError
 from kestrel.serving.render import as_text
 from kestrel.settings import MINUTE_MS
 from kestrel.times import parse_minute
+from kestrel.words import plural
 
 PAGE_S = 600.0
 _SUMMED_BY = ["campaign", "type", "cpm", "cpc"]

@@ -28,7 +28,7 @@ import msgspec
 from kestrel import limits
 from kestrel.cli import options
 from kestrel.cli.batches import list_advertisers
-from kestrel.cli.output import note, plural, whole_file
+from kestrel.cli.output import note, whole_file
 from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
 from kestrel.cli.writers import WRITERS, Columns, Write
@@ -38,6 +38,7 @@ from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.serving.table import Table, has_events, types_in
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import disk
+from kestrel.words import plural
 
 T = TypeVar("T")
 

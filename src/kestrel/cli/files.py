@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cli import options
-from kestrel.cli.output import note, plural, print_json, say
+from kestrel.cli.output import note, print_json, say
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.client.tasks import task_group
@@ -31,6 +31,7 @@ from kestrel.loading.source import FORMATS, Layout, Source, usable_parts
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.settings import MINUTE_MS
 from kestrel.times import format_duration, format_time, parse_duration
+from kestrel.words import plural
 
 
 def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:

@@ -22,7 +22,7 @@ from decimal import Decimal
 from typing import Any
 
 from kestrel.cli import batches, options, rates
-from kestrel.cli.output import note, plural, print_json, print_table, say
+from kestrel.cli.output import note, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.types import describe_prices, describe_types
 from kestrel.client import AsyncClient
@@ -30,6 +30,7 @@ from kestrel.client.transport import segment
 from kestrel.errors import Conflict, Invalid
 from kestrel.serving.calendar import month_range, zone_named
 from kestrel.times import format_minute
+from kestrel.words import plural
 
 VERIFY_S = 6 * 3600.0
 

@@ -92,10 +92,6 @@ def _held_back(stream: BinaryIO) -> Iterator[BinaryIO]:
         stream.flush()
 
 
-def plural(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
-
-
 def _width(text: str) -> int:
     if text.isascii():
         return len(text)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from kestrel.billing.edits import RatesEdits
 from kestrel.cli import options
 from kestrel.cli.batches import for_each, list_advertisers, note_failures
-from kestrel.cli.output import note, plural, print_json, print_table, say
+from kestrel.cli.output import note, print_json, print_table, say
 from kestrel.cli.ratesfile import BUDGET_COLUMNS, EXAMPLE, Edit, Json, limit_of, read_edits, refuse_lookalikes
 from kestrel.cli.ratesplan import make_plan
 from kestrel.cli.types import describe_prices
@@ -22,6 +22,7 @@ from kestrel.errors import Invalid, NotFound, Outdated, Unavailable
 from kestrel.names import clean_name
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.times import format_minute, now_ms, parse_minute
+from kestrel.words import plural
 
 _AUTHORS = 5
 TRAFFIC_DAYS = 31

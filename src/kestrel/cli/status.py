@@ -13,6 +13,7 @@ from kestrel.cli.output import print_json, print_table, say
 from kestrel.client import Client
 from kestrel.control.status import Problem, Status
 from kestrel.limits import MIB
+from kestrel.words import plural
 
 _SILENT = ("down", "gone", "unknown")
 
@@ -50,13 +51,14 @@ def _print_summary(status: Status) -> None:
         figures = "No partition reports its traffic or lag"
     elif not all(each.leader for each in status.partitions):
         figures += " (without the partitions that have no leader)"
-    say(f"{figures}, {summary.missing_copies:,} missing copies.")
+    say(f"{figures}, {plural(summary.missing_copies, 'missing copy', 'missing copies')}.")
     buckets = [each.bucket for each in status.partitions]
     if any(each.objects or each.waiting for each in buckets):
+        objects, waiting = sum(each.objects for each in buckets), sum(each.waiting for each in buckets)
         say(
             f"The bucket holds {sum(each.object_bytes for each in buckets) // MIB:,} MiB in "
-            f"{sum(each.objects for each in buckets):,} objects; {sum(each.waiting for each in buckets):,} files of "
-            f"{sum(each.waiting_bytes for each in buckets) // MIB:,} MiB are waiting to go there."
+            f"{plural(objects, 'object')}; {plural(waiting, 'file')} of "
+            f"{sum(each.waiting_bytes for each in buckets) // MIB:,} MiB {'is' if waiting == 1 else 'are'} waiting to go there."
         )
     _print_problems(status)
     for work in status.background:
@@ -75,7 +77,7 @@ def _print_problems(status: Status) -> None:
         if others:
             say(f"  Likewise {_subjects(others)}.")
     if unlisted := status.summary.problems - len(status.problems):
-        say(f"And {unlisted:,} more problems.")
+        say(f"And {plural(unlisted, 'more problem')}.")
 
 
 def _subjects(problems: list[Problem]) -> str:

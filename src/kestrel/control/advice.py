@@ -19,6 +19,7 @@ from kestrel.log.route import COPIES, Route
 from kestrel.meta.store import Quorum
 from kestrel.storage import versions
 from kestrel.timeline.stripes import home_of, is_stripe
+from kestrel.words import plural
 
 _NAMED = 5
 _NAMED_IN_COMMAND = 20
@@ -153,7 +154,7 @@ def about_quorum(quorum: Quorum) -> Problem:
 
 def about_bucket(offloads: Sequence[Offload]) -> Iterator[Problem]:
     if elsewhere := sum(each.elsewhere for each in offloads):
-        what = f"{elsewhere:,} objects have yet to be copied from an earlier --archive"
+        what = f"{plural(elsewhere, 'object has', 'objects have')} yet to be copied from an earlier --archive"
         action = (
             "Keep the earlier one, and this cluster running, until this ends. "
             "Unless this cluster is a copy, give it --moved-from, so that records expire in the earlier one too."
@@ -293,7 +294,7 @@ def about_copies(partition: int, short: Shortfall, replica_is_down: bool = False
         yield Problem(
             "critical",
             subject,
-            f"every copy of {short.lost:,} files is lost: {_some(short.lost_names, short.lost)}",
+            f"every copy of {plural(short.lost, 'file')} is lost: {_some(short.lost_names, short.lost)}",
             "Put a copy back from an old disk or a backup: into the bucket, or into `files/` on a node whose /healthz "
             "says that it lacks files. That node's user must be able to read it. "
             "Blocks and indexes are rebuilt. If an archive is gone for good, its own line says how to give it up.",
@@ -302,29 +303,33 @@ def about_copies(partition: int, short: Shortfall, replica_is_down: bool = False
         yield Problem(
             "critical",
             subject,
-            f"no node that answers has a copy of {short.cut_off:,} files",
+            f"no node that answers has a copy of {plural(short.cut_off, 'file')}",
             f"Start one of {_some(short.last_holders)} again with its disk: the files are lost without them.",
             kind="no node that answers has a copy of some files",
         )
     if short.homeless:
+        kind = "copies of files are missing, and no node can take them"
         yield Problem(
             "warning",
             subject,
-            f"{short.homeless:,} copies of files are missing, and no node can take them",
+            plural(short.homeless, "copy of a file is missing, and no node can take it", kind),
             "Start the nodes that are down, free some disk space, or add a machine.",
-            kind="copies of files are missing, and no node can take them",
+            kind=kind,
             symptom=replica_is_down,
         )
     if short.unconfirmed and short.silent:
-        what = f"{short.unconfirmed:,} copies of files can't be counted on: no answer from {_some(short.silent)}"
+        copies = plural(short.unconfirmed, "copy of a file", "copies of files")
+        what = f"{copies} can't be counted on: no answer from {_some(short.silent)}"
         action = "Start it again. If it stays away, they are remade elsewhere."
         yield Problem("warning", subject, what, action, "copies of files can't be counted on", symptom=True)
     elif short.unconfirmed:
         kind = "copies of files are being checked"
-        yield Problem("warning", subject, f"{short.unconfirmed:,} {kind}", kind=kind, symptom=replica_is_down)
+        what = plural(short.unconfirmed, "copy of a file is being checked", kind)
+        yield Problem("warning", subject, what, kind=kind, symptom=replica_is_down)
     if short.remaking:
         kind = "copies of files are missing, and are being remade"
-        yield Problem("warning", subject, f"{short.remaking:,} {kind}", kind=kind, symptom=True)
+        what = plural(short.remaking, "copy of a file is missing, and is being remade", kind)
+        yield Problem("warning", subject, what, kind=kind, symptom=True)
 
 
 def _some(names: Sequence[str], count: int = 0) -> str:
