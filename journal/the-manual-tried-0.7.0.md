@@ -67,7 +67,8 @@ that the runbook starts machines only as the service's user. The new `install`, 
 
 What the manual said of earlier releases' data has moved to [one table](../docs/upgrading.md#data-from-earlier-releases).
 
+Two small faults were mended afterwards: status said "1 files", and `invoice issue --all` printed no ids.
+
 ## Left as it is
 
 - Status names a lost file, but not the nodes that should hold it. One has to ask each node's `/healthz`.
-- `invoice issue --all` prints no ids, so verifying takes an `invoice list` for each advertiser.

@@ -147,6 +147,9 @@ def _print_run(issued: list[Json], failed: list[Json], without_rates: list[str],
         run = {"invoices": issued, "totals": totals, "failed": failed, "without_rates": without_rates}
         print_json(run | {"dry_run": True} if args.dry_run else run)
         return
+    if issued:
+        rows = ((each["id"], each["advertiser"], each["total"], each["currency"]) for each in issued)
+        print_table(("id", "advertiser", ">total", ""), rows)
     money = "".join(f", {amount} {currency}" for currency, amount in totals.items())
     say(f"{plural(len(issued), 'invoice')}{money}.{' This was a dry run, and issued nothing.' * args.dry_run}")
     if low := [invoice["advertiser"] for invoice in issued if "incomplete" in invoice]:
