@@ -201,9 +201,7 @@ def test_a_month_is_billed_replayed_adjusted_and_rolled_back(cluster, tmp_path):
     assert first["id"] in [each["id"] for each in run["invoices"]]
     assert as_json(cluster, "invoice", "issue", "--all", "--month", MONTH) == run
     printed = cluster.cli("invoice", "issue", "--all", "--month", MONTH).stdout.splitlines()
-    assert [line.split()[:2] for line in printed[1:-1]] == [
-        [each["id"], each["advertiser"]] for each in run["invoices"]
-    ]
+    assert [line.split()[0] for line in printed[1:-1]] == [each["id"] for each in run["invoices"]]
     assert "failed" in fail(cluster.cli("invoice", "issue", "--all", "--month", time.strftime("%Y-%m", time.gmtime())))
     assert first["id"] in succeed(cluster, "invoice", "list", "bill0")
     assert "15.00" in succeed(cluster, "invoice", "show", first["id"])

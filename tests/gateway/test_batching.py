@@ -98,9 +98,7 @@ def test_a_native_write_sends_nothing_after_its_deadline(left_s, unsent):
 
 def test_a_strained_node_asks_for_long_turns(batched, stage, monkeypatch):
     asked = []
-    monkeypatch.setattr(
-        Linger, "update", lambda linger, requests, work, senders, turns_are_costly, now: asked.append(turns_are_costly)
-    )
+    monkeypatch.setattr(Linger, "update", lambda linger, requests, work, senders, costly, now: asked.append(costly))
     stage.ingest.strain = lambda: 1.0
     assert batched.send(post("third")).read().status == 200 and asked[-1]
 

@@ -55,10 +55,11 @@ def _print_summary(status: Status) -> None:
     buckets = [each.bucket for each in status.partitions]
     if any(each.objects or each.waiting for each in buckets):
         objects, waiting = sum(each.objects for each in buckets), sum(each.waiting for each in buckets)
+        verb = "is" if waiting == 1 else "are"
         say(
             f"The bucket holds {sum(each.object_bytes for each in buckets) // MIB:,} MiB in "
             f"{plural(objects, 'object')}; {plural(waiting, 'file')} of "
-            f"{sum(each.waiting_bytes for each in buckets) // MIB:,} MiB {'is' if waiting == 1 else 'are'} waiting to go there."
+            f"{sum(each.waiting_bytes for each in buckets) // MIB:,} MiB {verb} waiting to go there."
         )
     _print_problems(status)
     for work in status.background:
