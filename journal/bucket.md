@@ -29,6 +29,8 @@ which the backup needs. It had two traps:
   (PyO3/pyo3-async-runtimes#40). With blocking calls on threads that Python joins, 0 of 120 did. The price is that a
   process with a request to a hung bucket exits only when that times out, or is killed.
 
+Uploads carry a SHA-256, since a bucket with Object Lock takes none without. `AWS_REQUEST_CHECKSUM_CALCULATION=when_required` drops it, for a store that refuses it.
+
 ## Closing never waits
 
 Only the last option was built.

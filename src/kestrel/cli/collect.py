@@ -38,6 +38,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--host", default="127.0.0.1", help="the address to listen on (default: 127.0.0.1)")
     add("--queue-bytes", type=options.positive, default=1024 * MIB, metavar="N", help="in all (default: 1 GiB)")
     add("--workers", type=options.positive, metavar="N", help="processes (default: one for each core, up to 4)")
+    # Behind a proxy, this gives events the visitor's address and not the proxy's. It is off because any client can
+    # write that header, so name only proxies that you run. See `journal/tracking-links.md`.
     add(
         "--trust-proxy",
         type=_networks,
@@ -49,6 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--tls-cert", metavar="FILE", help="the certificate that browsers are shown, with its chain, as PEM")
     add("--tls-key", metavar="FILE", help="its private key, as PEM")
     add("--tls-ca", metavar="FILE", help="the authority that signed the gateways, if KESTREL_CA_FILE is not set")
+    # It saves the handshakes, and is off because the network could read tickets. See `journal/tracking-links.md`.
     add("--plaintext", action="store_true", help="listen beyond loopback without TLS, as behind a proxy that has it")
 
 

@@ -57,6 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--roles", default=",".join(Role), help="any of %(default)s (default: all)")
     for name, meaning in ("cert", "certificate"), ("key", "private key"), ("ca", "certificate authority"):
         add(f"--tls-{name}", metavar="FILE", help=f"the {meaning}, as PEM")
+    # `Machine.plaintext` says what this gains, and why it is off. See `journal/tls-in-the-node.md`.
     add("--plaintext", action="store_true", help="listen beyond loopback without TLS, on a network that you trust")
     add("--expected-nodes", type=int, default=0, metavar="N", help="a new cluster waits for this many nodes")
     add("--gone-after", default="1m", metavar="TIME", help="replace a node that is silent for this long (default 1m)")

@@ -117,6 +117,11 @@ class AsyncSender:
         linger: float = 0.05,
         concurrency: int = 4,
     ) -> None:
+        """With `queue_dir`, events that have no acknowledgement yet survive a crash of this process.
+
+        It is off because it needs a folder of its own, and an event then takes about 17 µs of CPU instead of 9. Give it
+        unless the caller can send its events again. See `journal/client-and-import.md` and `journal/marks.md`.
+        """
         self._buffer_bytes = (1024 * MIB if queue_dir else 64 * MIB) if buffer_bytes is None else buffer_bytes
         if min(self._buffer_bytes, batch_bytes, linger, concurrency) <= 0:
             raise Invalid("buffer_bytes, batch_bytes, linger and concurrency must be above zero")

@@ -82,7 +82,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     gone_after_ms: int = 60_000
     """A node that is silent for this long is replaced."""
     archive: str = ""
-    """The bucket, as s3://BUCKET/PREFIX, to which the partitions that this node leads move old records."""
+    """The bucket, as s3://BUCKET/PREFIX, to which the partitions that this node leads move old records.
+
+    Ninety days at the full load then cost about $2,000 a month at list prices, against $26,000 on three disks. There is
+    none by default, since it needs a store and its keys. Give one when history outgrows the disks. See
+    `journal/bucket.md`.
+    """
     moved_from: str = ""
     """An earlier `archive` of this very cluster, in which it goes on deleting what expires."""
     up_dir: Path | None = None
@@ -92,12 +97,19 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     pacing: str = "adaptive"
     """The budget of background work: adaptive, off, or a number of MiB a second.
 
-    Off, a replay on slow disks is 1.6 times as fast and doubles freshness, so use it only without live traffic. A fixed
-    rate is steadier and far slower: for disks that another program shares. See `journal/pacing.md`.
+    Off, a replay on slow disks was 1.6 times as fast, but the freshness p99 doubled, so use it only without live
+    traffic. A fixed 4 MiB/s left freshness as without a replay, at a fifth of the speed. It suits only one disk and
+    load: use it for disks that another program shares, or to keep within a quota. See `journal/pacing.md`.
     """
     spread_above: int | Literal["auto"] | None = None
     """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that,
-    and "auto" goes by the CPU time of its leaders. None means "auto", but 0 until an upgrade to level 7 is finished."""
+    and "auto" goes by the CPU time of its leaders. None means "auto", but 0 until an upgrade to level 7 is finished.
+
+    "auto" lets a large advertiser spread during an upgrade too. It is not the default, since a coordinator of 0.6.0
+    would gather what a new one had spread: set it if the old nodes have it as well. A number spreads a load that is too
+    light to keep a leader busy, but ignores what events cost, so it is for trials. 0 avoids every resize that nobody
+    ordered, and leaves a surge to an operator. See `journal/growing-with-no-operator.md` and `spreading-by-load.md`.
+    """
 
     def __post_init__(self) -> None:
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):

@@ -247,7 +247,11 @@ class Feed:
         self.outbox: Any = None
         """The `Socket` and any `Outbox` behind that, for `broadcast.py`."""
         self.takes_advice = False
-        """Its reader asked for comments. Others may expect every message to begin with its id."""
+        """Its reader asked for comments, which tell it of better gateways, and let it wait where it would be refused.
+
+        It is off since other readers may expect every message to begin with its id. Ask for it wherever comments are
+        understood, as the Python client does. See `journal/storm-of-readers.md`.
+        """
         self._outlet: Outlet | None = None
         self._early: list[tuple[list[bytes], float]] = []
 

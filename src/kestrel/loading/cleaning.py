@@ -22,6 +22,8 @@ _FIRST_ADDRESS = int(ipaddress.ip_address("1.0.0.0"))
 
 class Spelling(Enum):
     CLEAN = "clean"
+    """Copies that different programs saved then count once. Off by default, for the reason above: choose it when these
+    events arrive by no other route."""
     VERBATIM = "verbatim"
     UNDECLARED = "undeclared"
     """Optional fields are cleaned. An event is rejected if cleaning would change its id or one of its names."""

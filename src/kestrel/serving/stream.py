@@ -74,6 +74,11 @@ class Stream(AwaitedFeed):
     view: View
 
     def __init__(self, subject: Subject, start: int, after: int | None, delta: bool = False) -> None:
+        """With `delta`, a changed window holds only its changed campaigns, which saves the reader's bytes.
+
+        It is off because the reader must merge them, and this process must compare texts and can't broadcast. It is for
+        readers of many campaigns on thin links. See `journal/serving.md` and `journal/cheaper-readers.md`.
+        """
         super().__init__()
         self.subject, self.start, self.after = subject, start, after
         self.on_attach: Callable[[], None] | None = None

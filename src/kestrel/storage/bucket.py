@@ -137,8 +137,9 @@ def _client(url: str) -> S3Store:
             options["root_certificate"] = Path(authority).read_bytes()
         except OSError as error:
             raise BucketTrouble(f"AWS_CA_BUNDLE names {authority}, which can't be read: {error.strerror}") from error
-    # Not every store has the bulk request for deleting, and one with Object Lock takes no upload without a checksum.
-    config: S3Config = {"disable_bulk_delete": True}
+    config: S3Config = {"disable_bulk_delete": True}  # Not every store has the bulk request for deleting.
+    # `when_required` drops the checksum, so set it for a store that refuses one. It is not the default, since a bucket
+    # with Object Lock takes no upload without a checksum. See `journal/bucket.md`.
     if os.environ.get("AWS_REQUEST_CHECKSUM_CALCULATION", "").lower() != "when_required":
         config["checksum_algorithm"] = "SHA256"
     return S3Store(

@@ -53,10 +53,7 @@ class Pace(Enum):
 
 
 def _fixed_rate(setting: str) -> float | None:
-    """`off` made a replay 1.6 times as fast on slow disks, and doubled the freshness p99; use it with no live load.
-
-    A fixed rate is for keeping within a quota, since it suits only one disk and load. See `journal/pacing.md`.
-    """
+    """Bytes a second, or None to adapt. `NodeConfig.pacing` says when to choose which, after `journal/pacing.md`."""
     if setting == "adaptive":
         return None
     try:
