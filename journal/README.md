@@ -173,6 +173,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Many leaders: a longer linger, or relays](many-leaders.md)
 - [What a turn waits for on a few machines](cores-for-loops.md)
 - [Spreading a partition over stripes](stripes.md)
+- [Shards and homes](shards-and-homes.md)
 - [Placing stripes, and deleting them](placing-stripes.md)
 - [Giving new stripes their ids](warming-stripes.md)
 - [Resizing without a step in the pause](resizing-without-a-step.md)

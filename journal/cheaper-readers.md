@@ -34,7 +34,7 @@ I had expected streams to be most of it. Queries are half: one costs as much as 
 | One look at the workers for all gateways' checks | Past capacity, these looks took 13. Now there are ten a second at most, however many gateways ask. Not timed after. | A stopped worker is noticed up to 0.1 s later | Kept |
 | One watermark for fetches that come together | It was a quarter of a fetch's drafting. Not timed, since three gateways' fetches seldom come together. | | Kept |
 | Old messages in the relay's one pass | Past capacity every message was over a second old, and was written by itself. Not timed. | A pause of 0.5 s within a pass of 2 ms can end its connections | Kept |
-| Gathering a strained gateway's reads for 200 ms | 1,433 to 1,369 in all | A query's median went from 37 to 210 ms, and freshness from 449 to 497 | Dropped: `experiments/readers/gathering.patch`, on `03cec719` |
+| Gathering a strained gateway's reads for 200 ms | 1,433 to 1,369 in all | A query's median went from 37 to 210 ms, and freshness from 449 to 497 | Dropped: `experiments/readers/gathering.patch`, measured on `03cec719` |
 
 ### Together
 

@@ -154,7 +154,7 @@ So the target of 85% is missed. A light sender was served normally again within 
 | Bug 379's: the backlog had drained after | 37, 24, 20 s |
 | Bug 380's: all had caught up after | 36, 26, 36 s |
 | `benchmarks.reconnect --tls` on `a43875cd`: fresh again after | 2.7, 3.1, 2.9 s |
-| The same before this round's changes | 5.4, 3.0, 2.6 s |
+| The same before this entry's changes | 5.4, 3.0, 2.6 s |
 
 Earlier, bug 380's script was given only 50 s, and held in five runs of six. In the other the host took 22 CPU-seconds.
 

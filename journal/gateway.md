@@ -1,7 +1,7 @@
 # The gateway: HTTP layer, flush delay and overload
 
 All figures are from one 32-core virtual machine that was busy with other work (load average 14 to 38), over loopback,
-with `experiments/gateway/load.py`: open loop, 33 events (10 KB) a request, 3,000 connections. Runs lasted seconds, and
+with `experiments/gateway/load.py` (in `a6e4c44`): open loop, 33 events (10 KB) a request, 3,000 connections. Runs lasted seconds, and
 differences under about 20% are noise. Cores are those of the nodes' main processes.
 
 ## The HTTP layer

@@ -1,11 +1,11 @@
 # Which loops stay in C
 
-The brief allows small native modules for measured hot spots. There were 4,697 lines, added one profile at a time, and
+The project allows small native modules for measured hot spots. There were 4,697 lines, added one profile at a time, and
 each had been judged against its own step. Nobody had asked what a kernel saves on a whole job.
 
 ## Method
 
-`experiments/kernel_gains.py`, in the commit "Measure what each small kernel saves", swaps one kernel at a time for the same
+`experiments/kernel_gains.py`, in `b0b64b73`, swaps one kernel at a time for the same
 work in NumPy or Arrow, alternately, 11 times, and keeps the least CPU time of each. EPYC family 26, with other work on the
 machine. A first run took medians of five, and the same code then varied from 58 to 105 ns, which hid everything.
 

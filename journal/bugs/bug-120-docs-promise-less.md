@@ -1,4 +1,4 @@
-# Bug 120: the documents promise less than the brief or the contract
+# Bug 120: the documents promise less than the requirements or the contract
 
 ## Who found it
 

@@ -27,7 +27,7 @@ campaign is open, under bug 125.
 
 The rule first took equal times alone as a likeness. That caught a renamed campaign, but refused a second campaign's report, which
 is the same input and far more common, and which 0.3.0 counted rightly. The test for that had been changed to expect the refusal.
-The reviewer put the test back, and times now count only against events that have other fields filled in. The figures below are
+A model that reviewed the change put the test back, and times now count only against events that have other fields filled in. The figures below are
 from before that.
 
 Doubting every row whose time another event has would refuse nearly all logs of several servers. The rule errs too. Of 100 pairs
