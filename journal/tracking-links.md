@@ -25,6 +25,9 @@ At the limit on connections the quietest one is closed. Refusing new ones would 
 Each worker is a forked process with its own socket on the one port, and its own queue. So they share no lock. A run with fewer workers also sends the folders that it finds beyond its own.
 If the supervisor is killed, its workers end at once, so that the next start finds the port and the queues free.
 
+Two flags are for running behind a proxy, and both are off because they are unsafe elsewhere: `--plaintext` shows tickets to the network, and `--trust-proxy` believes a
+header that any client can write. This entry has no figure for what TLS costs the collector.
+
 ## Speed
 
 One worker on one core, which also sends the events on. wrk kept 64 connections busy for 4 s, with a new ticket for each hit, on an idle machine of 32 cores. Three runs each, in turn:

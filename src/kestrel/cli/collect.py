@@ -51,7 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--tls-cert", metavar="FILE", help="the certificate that browsers are shown, with its chain, as PEM")
     add("--tls-key", metavar="FILE", help="its private key, as PEM")
     add("--tls-ca", metavar="FILE", help="the authority that signed the gateways, if KESTREL_CA_FILE is not set")
-    # It saves the handshakes, and is off because the network could read tickets. See `journal/tracking-links.md`.
+    # It saves the handshakes, but shows tickets to the network, so it is off. See `journal/tracking-links.md`.
     add("--plaintext", action="store_true", help="listen beyond loopback without TLS, as behind a proxy that has it")
 
 

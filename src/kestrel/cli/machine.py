@@ -74,7 +74,7 @@ class Machine(Struct, forbid_unknown_fields=True, kw_only=True):
     moved_from: str | None = None
     log_level: str | None = None
     plaintext: bool = False
-    """Without TLS, a node carries about a third more events. It is off because the network could then steal tokens and
+    """Without TLS, nodes carried about a third more events. It is off because the network could then steal tokens and
     act as a node, so turn it on only where that is trusted. See `journal/tls-in-the-node.md`."""
     tls: TlsFiles | None = None
     counting: Counting = msgspec.field(default_factory=Counting)
