@@ -37,8 +37,6 @@ SILENCE_MS = 2000
 BULK_SILENCE_MS = 10_000
 REPLY_BUFFER_BYTES = 16 * 1024 * 1024
 _MOST_PROOFS = 8
-_JOINED_BYTES = 32 * 1024
-"""Under TLS each piece would be a record of its own, which costs both ends more than copying so much."""
 _MESSAGE, _FIRST_RARE_KIND = Kind.MESSAGE, Kind.PROOFS
 """Looking a member up in its class is slow."""
 
@@ -187,11 +185,10 @@ class Connection(asyncio.BufferedProtocol):
     def write(self, kind: Kind, topic: int, call: int, body: bytes) -> None:
         if not self.transport.is_closing():
             header, body = frames.pack(kind, topic, call, body)
-            pieces = (header + body,) if len(body) <= _JOINED_BYTES else (header, body)
             if self.encryption:
-                self.encryption.write(*pieces)
+                self.encryption.write(header, body)
             else:
-                self.transport.writelines(pieces)
+                self.transport.writelines((header, body))
             self._counters.messages_sent += 1
             self._counters.bytes_sent += len(header) + len(body)
 

@@ -10,8 +10,11 @@ from collections.abc import Callable
 
 from kestrel.http.tls import READ_BYTES, Session
 
-_SEALED_BYTES = 128 * 1024
-"""At once, so that the records are still in the processor's cache when they are sent."""
+_SEALED_BYTES = 126 * 1024
+"""At once, so that the records are still in the processor's cache when they are sent. With their own overhead, they
+fit into two of the kernel's largest packets, and into one of the peer's reads."""
+_JOINED_BYTES = 16 * 1024
+"""A header by itself is a record of its own, which costs both ends more than copying so much."""
 
 
 class Encryption:
@@ -44,15 +47,17 @@ class Encryption:
         on_ready()
         return self._session.decrypt(b"")
 
-    def write(self, *pieces: bytes) -> None:
+    def write(self, header: bytes, body: bytes) -> None:
+        """The header leaves with the body's beginning, or it would take a packet, and wake the peer, by itself."""
         encrypt, transport = self._session.encrypt, self._transport
         try:
-            for piece in pieces:
-                if len(piece) <= _SEALED_BYTES:
-                    transport.write(encrypt(piece))
-                    continue
-                for start in range(0, len(piece), _SEALED_BYTES):
-                    if not transport.is_closing():
-                        transport.write(encrypt(memoryview(piece)[start : start + _SEALED_BYTES]))
+            if len(body) <= 2 * _JOINED_BYTES:
+                transport.write(encrypt(header + body))
+                return
+            view, joined = memoryview(body), _JOINED_BYTES - len(header)
+            transport.writelines((encrypt(header + view[:joined]), encrypt(view[joined:_SEALED_BYTES])))
+            for start in range(_SEALED_BYTES, len(body), _SEALED_BYTES):
+                if not transport.is_closing():
+                    transport.write(encrypt(view[start : start + _SEALED_BYTES]))
         except MemoryError:  # The peer would take the next frames for the rest of this one.
             transport.abort()
