@@ -67,6 +67,11 @@ def check_known(value: object, level: int, doing: str) -> None:
         require(level, f"{doing} {name}", needed)
 
 
+def is_earlier(level: int) -> bool:
+    """Whether anything at all may be new to it."""
+    return level < NEWEST
+
+
 def novelty(value: object, level: int, is_message: bool = False) -> str:
     """Names something in a record, message or checkpoint that the level lacks. Empty if there is nothing."""
     if level >= NEWEST:

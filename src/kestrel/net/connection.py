@@ -20,6 +20,7 @@ from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec, frames
@@ -99,13 +100,15 @@ class Connection(asyncio.BufferedProtocol):
     _side: str
     _other_side: str
 
-    def __init__(self, identity: Identity, counters: Counters) -> None:
+    def __init__(self, identity: Identity, counters: Counters, take_message: "TakeMessage") -> None:
         self.peer = ""
         self.bulk = False
         self.proven = False
         self.other_release = False
         self.origin = Origin()
         """The peer's, once it has proven the secret."""
+        self.is_earlier = True
+        """The peer may lack some of a message's fields."""
         self.refusal = ""
         """Why one side took the other for a stranger, although they share a secret."""
         self.encryption: Encryption | None = None
@@ -113,6 +116,8 @@ class Connection(asyncio.BufferedProtocol):
         self.tls_error: OSError | ValueError | None = None
         self._identity = identity
         self._counters = counters
+        self._take_message = take_message
+        self._buffer = _arriving.buffer
         self._nonce = secrets.token_bytes(16)
         self._transcript: tuple[object, ...] = ()
         self._own_proofs: list[bytes] = []
@@ -154,11 +159,11 @@ class Connection(asyncio.BufferedProtocol):
             self._admitting.cancel()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _arriving.buffer
+        return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         try:
-            data = self.encryption.read(_arriving.buffer[:nbytes]) if self.encryption else _arriving.buffer[:nbytes]
+            data = self.encryption.read(self._buffer[:nbytes]) if self.encryption else self._buffer[:nbytes]
         except OSError as error:
             self._fail_tls(error)
             return
@@ -167,7 +172,7 @@ class Connection(asyncio.BufferedProtocol):
             for frame in self._reader.feed(data):
                 if self.proven and frame.kind < _FIRST_RARE_KIND:
                     self._counters.messages_received += 1
-                    self._receive(frame)
+                    self._take_message(self, frame) if frame.kind == _MESSAGE else self._receive(frame)
                 elif frame.kind == Kind.REFUSAL and self._transcript:
                     self._part(codec.decode(frame.body, str))
                 elif frame.kind == Kind.PROOFS and self._peer_proofs:
@@ -198,7 +203,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def send(self, message: object) -> None:
         """As a `Session`."""
-        self.write(_MESSAGE, topic_of(type(message)), 0, codec.encode(codec.for_peer(message, self.origin.level)))
+        body = codec.encode(codec.for_peer(message, self.origin.level) if self.is_earlier else message)
+        self.write(_MESSAGE, topic_of(type(message)), 0, body)
 
     def abort(self) -> None:
         self.transport.abort()
@@ -236,7 +242,8 @@ class Connection(asyncio.BufferedProtocol):
             elif not self.closed:
                 self._trust()
 
-        self.origin, self._admitting = peer, asyncio.create_task(decide())
+        self.origin, self.is_earlier = peer, levels.is_earlier(peer.level)
+        self._admitting = asyncio.create_task(decide())
 
     def _part(self, reason: str) -> None:
         self.refusal = reason
@@ -247,6 +254,7 @@ class Connection(asyncio.BufferedProtocol):
         raise NotImplementedError
 
     def _receive(self, frame: Frame) -> None:
+        """Any frame of a call."""
         raise NotImplementedError
 
     def _trust(self) -> None:
@@ -263,6 +271,9 @@ class Connection(asyncio.BufferedProtocol):
                     sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
 
 
+TakeMessage = Callable[[Connection, Frame], None]
+
+
 class Accepted(Connection):
     """Its peer proves the secret first, so a stranger learns nothing that would help to guess it."""
 
@@ -273,9 +284,10 @@ class Accepted(Connection):
         identity: Identity,
         counters: Counters,
         changed: Callable[["Accepted", bool], None],
+        take_message: TakeMessage,
         receive: Callable[["Accepted", Frame], None],
     ) -> None:
-        super().__init__(identity, counters)
+        super().__init__(identity, counters, take_message)
         self.requests = 0
         self.request_bytes = 0
         self.stoppable: dict[int, asyncio.Task[None]] = {}
@@ -330,16 +342,8 @@ class Accepted(Connection):
 class Dialled(Connection):
     _side, _other_side = "dial", "accept"
 
-    def __init__(
-        self,
-        identity: Identity,
-        counters: Counters,
-        peer: str,
-        bulk: bool,
-        deliver: Callable[[Connection, Frame], None],
-    ) -> None:
-        super().__init__(identity, counters)
-        self._deliver = deliver
+    def __init__(self, identity: Identity, counters: Counters, peer: str, bulk: bool, take: TakeMessage) -> None:
+        super().__init__(identity, counters, take)
         self.peer, self.bulk = peer, bulk
         self.greeted = asyncio.Event()
         """Set when the handshake has ended, either way."""
@@ -395,9 +399,6 @@ class Dialled(Connection):
         self.greeted.set()
 
     def _receive(self, frame: Frame) -> None:
-        if frame.kind == _MESSAGE:
-            self._deliver(self, frame)
-            return
         if frame.kind not in (Kind.REPLY, Kind.ERROR):
             raise Malformed(f"a frame of kind {frame.kind} is not a reply")
         reply, reply_type = self.calls.get(frame.call, (None, None))

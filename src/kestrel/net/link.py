@@ -40,8 +40,8 @@ class Link:
 
     def for_peer(self, message: object) -> object:
         """Until there is a connection, the peer may run the previous release."""
-        if self._connection and self._connection.usable:
-            return codec.for_peer(message, self._connection.origin.level)
+        if (connection := self._connection) and connection.usable:
+            return codec.for_peer(message, connection.origin.level) if connection.is_earlier else message
         return levels.trimmed(message, levels.PREVIOUS)
 
     def send(self, topic: int, body: bytes) -> None:

@@ -77,7 +77,7 @@ class Network:
         tls = self._tls.server_context() if self._tls else None
 
         def accept() -> Accepted:
-            connection = Accepted(self._identity, self.counters, self._track, self._receive)
+            connection = Accepted(self._identity, self.counters, self._track, self._take_message, self._receive)
             connection.encryption = Encryption(tls) if tls else None
             return connection
 
@@ -234,9 +234,7 @@ class Network:
             self._notify(frame.topic, connection, codec.decode(frame.body, listener[0]))
 
     def _receive(self, connection: Accepted, frame: Frame) -> None:
-        if frame.kind == Kind.MESSAGE:
-            self._take_message(connection, frame)
-        elif frame.kind == Kind.REQUEST:
+        if frame.kind == Kind.REQUEST:
             try:
                 request_type, handler = self._handler(frame.topic)
                 if connection.requests >= REQUESTS_IN_PROGRESS or connection.request_bytes >= REQUEST_BYTES_IN_PROGRESS:
