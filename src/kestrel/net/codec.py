@@ -32,7 +32,7 @@ def _decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(message_type)
 
 
-def decode(body: memoryview, message_type: Any) -> Any:
+def decode(body: bytes | memoryview, message_type: Any) -> Any:
     try:
         return _decoder(message_type).decode(body)
     except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
@@ -49,7 +49,7 @@ def encode_error(error: KestrelError) -> bytes:
     return encode((lineage[::-1][1:], str(error)[:4000]))
 
 
-def decode_error(body: memoryview) -> KestrelError:
+def decode_error(body: bytes | memoryview) -> KestrelError:
     """Rebuilds the error as the nearest class that this process knows and that takes just a message."""
     lineage, message = decode(body, tuple[list[str], str])
     found = KestrelError

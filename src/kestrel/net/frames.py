@@ -1,7 +1,7 @@
 """The wire format: a fixed header, then a MessagePack body. No I/O."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
 
 from msgspec import Struct
@@ -41,7 +41,7 @@ class Frame(Struct, frozen=True, gc=False):
     kind: int
     topic: int
     call: int
-    body: memoryview
+    body: bytes | memoryview
 
 
 def pack(kind: Kind, topic: int, call: int, body: bytes) -> tuple[bytes, bytes]:
@@ -60,7 +60,17 @@ class FrameReader:
         """Of a frame that spans reads."""
         self._filled = 0
 
-    def feed(self, data: bytes | memoryview) -> Iterator[Frame]:
+    def feed(self, data: bytes | memoryview) -> Iterable[Frame]:
+        """Most reads are one whole, sound frame. That takes the short way, and `_cut` judges all others."""
+        if not self._header and 0 <= (rest := len(data) - _HEADER_BYTES) <= self.limit:
+            version, kind, length, topic, call, checksum = _HEADER.unpack_from(data)
+            if length == rest and version == VERSION:
+                body = bytes(data[_HEADER_BYTES:])
+                if xxh3_64_intdigest(body, xxh3_64_intdigest(data[:_FIELDS_BYTES])) == checksum:
+                    return (Frame(kind, topic, call, body),)
+        return self._cut(data)
+
+    def _cut(self, data: bytes | memoryview) -> Iterator[Frame]:
         at, size = 0, len(data)
         while at < size:
             if lacking := _HEADER_BYTES - len(self._header):
