@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from copy import copy
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -170,8 +170,9 @@ class Columns:
 
     def placed(self, first: int) -> "Columns":
         """The same records, with positions that count up from `first`."""
-        columns, count = copy(self), len(self)
-        columns.position = lambda: np.arange(first, first + count)
+        position = partial(np.arange, first, first + len(self))
+        columns = Columns(self._time, self.minute, self.click, self.text, self._span, self.ipv4, position)
+        columns.exempt, columns.types, columns.apart = self.exempt, self.types, self.apart
         return columns
 
     def exempting(self, exempt: Sequence[Exemption]) -> "Columns":
