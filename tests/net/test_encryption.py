@@ -7,6 +7,7 @@ import random
 import ssl
 import weakref
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -90,6 +91,16 @@ async def test_nothing_passes_in_the_clear_and_a_changed_record_ends_the_connect
     with pytest.raises(Unconfirmed, match="disconnected"):
         await a.call("b", Echo(), Echo, 30)
     assert await a.call("b", Echo(b"again"), Echo, 30) == Echo(b"again")
+
+
+@pytest.mark.parametrize(("size", "writes"), [(100, 1), (40_000, 1), (125_000, 1), (250_000, 2)])
+async def test_a_header_takes_no_write_of_its_own(start, contexts, size, writes):  # noqa: F811
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    await a.call("b", Echo(), Echo, 30)
+    encryption = a.session_with("b").encryption
+    spy = encryption._transport = Mock(wraps=encryption._transport)
+    assert await a.call("b", request := Echo(random.Random(size).randbytes(size)), Echo, 30) == request
+    assert spy.write.call_count + spy.writelines.call_count == writes
 
 
 async def test_a_certificate_for_another_host_is_refused(start, contexts, monkeypatch):  # noqa: F811

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import ctypes
 import random
 import socket
@@ -287,6 +288,25 @@ def test_a_stream_gives_the_frames_before_its_first_flipped_bit_however_it_is_cu
         except Malformed:
             assert intact < len(bodies)
         assert found == bodies[:intact]
+
+
+def test_a_read_of_one_whole_frame_is_checked_like_any_other():
+    whole = b"".join(frames.pack(Kind.MESSAGE, 1, 2, body := bytes(range(40))))
+    (frame,) = FrameReader().feed(memoryview(buffer := bytearray(whole)))
+    buffer[:] = bytes(len(buffer))
+    assert frame == frames.Frame(Kind.MESSAGE, 1, 2, body)
+    for bit in range(8 * len(whole)):
+        (flipped := bytearray(whole))[bit // 8] ^= 1 << bit % 8
+        with contextlib.suppress(Malformed):
+            assert not list(FrameReader().feed(flipped))
+    with pytest.raises(Malformed, match="over the limit"):
+        list(FrameReader().feed(b"".join(frames.pack(Kind.HELLO, 0, 0, bytes(frames.HANDSHAKE_BYTES + 1)))))
+
+
+def test_a_read_that_ends_a_body_is_not_taken_for_a_frame():
+    inner, reader = b"".join(frames.pack(Kind.MESSAGE, 1, 0, b"inner")), FrameReader()
+    header, body = frames.pack(Kind.MESSAGE, 2, 0, inner)
+    assert [(frame.topic, frame.body) for read in (header, body) for frame in reader.feed(read)] == [(2, inner)]
 
 
 async def test_no_frame_from_a_proven_peer_harms_the_node(start):

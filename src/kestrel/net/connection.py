@@ -193,7 +193,7 @@ class Connection(asyncio.BufferedProtocol):
             if self.encryption:
                 self.encryption.write(header, body)
             else:
-                self.transport.writelines((header, body))
+                self.transport.writelines((header, body) if body else (header,))
             self._counters.messages_sent += 1
             self._counters.bytes_sent += len(header) + len(body)
 
