@@ -10,6 +10,7 @@ from setuptools.command.build_ext import build_ext
 COUNTING = Path("src/kestrel/counting/native")
 ARCHIVE = Path("src/kestrel/archive/native")
 HTTP = Path("src/kestrel/http/native")
+NET = Path("src/kestrel/net/native")
 
 
 class BuildExtension(build_ext):
@@ -36,6 +37,7 @@ setup(
     ext_modules=[
         extension("kestrel.counting._native", COUNTING.glob("*.c"), COUNTING.glob("*.h")),
         extension("kestrel.http._sockets", HTTP.glob("*.c"), [*HTTP.glob("*.h"), *COUNTING.glob("*.h")]),
+        extension("kestrel.net._frames", NET.glob("*.c"), COUNTING.glob("*.h")),
         extension(
             "kestrel.archive._kernels",
             [*ARCHIVE.glob("*.c"), COUNTING / "views.c"],

@@ -11,10 +11,12 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec import Struct
+from xxhash import xxh3_64_intdigest
 
 from kestrel.errors import Invalid, NotLeader, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec, connection, dial, frames, link, parcels, rpc
+from kestrel.net._frames import whole_frame
 from kestrel.net.frames import FrameReader, Kind, Malformed
 from kestrel.net.rpc import Network
 from kestrel.topics import topic, topic_of
@@ -301,6 +303,20 @@ def test_a_read_of_one_whole_frame_is_checked_like_any_other():
             assert not list(FrameReader().feed(flipped))
     with pytest.raises(Malformed, match="over the limit"):
         list(FrameReader().feed(b"".join(frames.pack(Kind.HELLO, 0, 0, bytes(frames.HANDSHAKE_BYTES + 1)))))
+
+
+@pytest.mark.parametrize("size", [0, 3, 16, 128, 240, 241, 1024, 1025, 300_000])
+def test_native_code_writes_and_reads_the_header_of_earlier_releases(size):
+    body, topic, call = random.Random(size).randbytes(size), 0xFFFF_FFFE, 0xFFFF_FFFF
+    fields = struct.pack("<BBxxIII", frames.VERSION, Kind.REPLY, size, topic, call)
+    header = fields + struct.pack("<Q", xxh3_64_intdigest(body, xxh3_64_intdigest(fields)))
+    assert frames.pack(Kind.REPLY, topic, call, body) == (header, body)
+    assert whole_frame(header + body, frames.VERSION, size) == (Kind.REPLY, topic, call, body)
+    for other in b"", header[:-1], (header + body)[:-1], header + body + b"\0":
+        assert whole_frame(other, frames.VERSION, size + 1) is None
+    assert whole_frame(header + body, frames.VERSION + 1, size) is None
+    with pytest.raises(OverflowError):
+        frames.pack(Kind.REPLY, topic, call + 1, body)
 
 
 def test_a_read_that_ends_a_body_is_not_taken_for_a_frame():

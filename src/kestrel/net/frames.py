@@ -7,6 +7,8 @@ from enum import IntEnum
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
+from kestrel.net._frames import header_for, whole_frame
+
 VERSION = 4
 MESSAGE_BYTES = 256 * 1024 * 1024
 HANDSHAKE_BYTES = 2048
@@ -46,8 +48,7 @@ class Frame(Struct, frozen=True, gc=False):
 
 def pack(kind: Kind, topic: int, call: int, body: bytes) -> tuple[bytes, bytes]:
     """A frame in two pieces, so that the body need not be copied."""
-    fields = (VERSION, kind, len(body), topic, call)
-    return _HEADER.pack(*fields, xxh3_64_intdigest(body, xxh3_64_intdigest(_FIELDS.pack(*fields)))), body
+    return header_for(VERSION, kind, topic, call, body), body
 
 
 class FrameReader:
@@ -62,12 +63,8 @@ class FrameReader:
 
     def feed(self, data: bytes | memoryview) -> Iterable[Frame]:
         """Most reads are one whole, sound frame. That takes the short way, and `_cut` judges all others."""
-        if not self._header and 0 <= (rest := len(data) - _HEADER_BYTES) <= self.limit:
-            version, kind, length, topic, call, checksum = _HEADER.unpack_from(data)
-            if length == rest and version == VERSION:
-                body = bytes(data[_HEADER_BYTES:])
-                if xxh3_64_intdigest(body, xxh3_64_intdigest(data[:_FIELDS_BYTES])) == checksum:
-                    return (Frame(kind, topic, call, body),)
+        if not self._header and (fields := whole_frame(data, VERSION, self.limit)):
+            return (Frame(*fields),)
         return self._cut(data)
 
     def _cut(self, data: bytes | memoryview) -> Iterator[Frame]:
