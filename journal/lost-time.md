@@ -312,3 +312,5 @@ In the simulator, with leaders that lose 30% and followers 15%, two logs moved 1
 - **The logs' writers do,** in the direct write, its sync, and the file that notes what is synced. Beside them, workers read logs and archives back from the disk, about as often.
 - **The disk stalls again and again.** In about half of all stretches of 5 s, the longest sync took 50 to 470 ms, and in most others under 16. Each run's longest came 5 to 25 s after the closing.
 - **The disk is not the only cause.** In the first run the backlog grew by 3 s during 15 s without a slow sync, while the host withheld time. Logs whose two followers are both slow remain a suspect, and were not traced.
+
+**Handovers without a slow machine** were counted on four nodes, for 390 quiet seconds and 120 with all slow alike. None was for lost time, but the coordinator changed six leaders: [bug 1811](bugs/bug-1811-leaders-move-under-a-steady-load.md). So that target is missed.
