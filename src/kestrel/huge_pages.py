@@ -14,7 +14,7 @@ from pathlib import Path
 
 EVERY_S = 4.0
 BUSY = 0.05
-"""Of a core. A process that uses less has nothing to gain."""
+"""A share of a core. A process that uses less has nothing to gain."""
 _HUGE_BYTES = 2 << 20
 _PAGES = _HUGE_BYTES // mmap.PAGESIZE
 _DENSE = 7 / 8

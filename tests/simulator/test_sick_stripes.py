@@ -76,7 +76,7 @@ def test_a_leader_that_none_relieves_suspends_the_rule_in_the_end():
         await send(scene, "a")
         await soon(has_gathered(world, 1))
         hung = sandbox._no_verdict(custom_rule.NAME, sandbox.Fault.HUNG)
-        with patch.object(custom_rule.Sandbox, "attempt", side_effect=hung), patch.object(Shard, "give_way"):
+        with patch.object(custom_rule.Sandbox, "attempt", side_effect=hung), patch.object(Shard, "avoid_leading"):
             await send(scene, "b")
             await soon(has_gathered(world, 2), 70)
         assert scene.timeline.unjudged()

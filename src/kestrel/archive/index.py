@@ -63,10 +63,10 @@ class Bloom:
         _kernels.use_filter(_pages_of(keys, len(self.pages)), _quarters(keys), self.pages)
 
     def may_hold(self, keys: Keys) -> Mask:
-        return _test(_pages_of(keys, len(self.pages)), keys, self.pages)
+        return _test_filter(_pages_of(keys, len(self.pages)), keys, self.pages)
 
 
-def _test(page: Integers, keys: Keys, pages: NDArray[np.uint8]) -> Mask:
+def _test_filter(page: Integers, keys: Keys, pages: NDArray[np.uint8]) -> Mask:
     _kernels.use_filter(page, _quarters(keys), pages, found := np.empty(len(keys), np.bool_))
     return found
 
@@ -106,4 +106,4 @@ def probe(file: FrameReader, each: Filter, keys: Keys) -> Mask:
     page = _pages_of(keys, each.pages)
     wanted = np.bincount(page).astype(np.bool_)
     data = bytearray().join([file.read(each.offset + at * _STRIDE, _PAGE_BYTES) for at in wanted.nonzero()[0].tolist()])
-    return _test((wanted.cumsum() - 1).take(page), keys, np.frombuffer(data, np.uint8))
+    return _test_filter((wanted.cumsum() - 1).take(page), keys, np.frombuffer(data, np.uint8))

@@ -183,7 +183,7 @@ async def recover_books(node: Host, partition: Home, old: Journal, coming: Colle
     """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
     versions, diverged, unordered = await old.versions(partition.number), list[str](), list[int]()
 
-    def without_unordered(contents: Contents) -> Contents:
+    def without_lost_epochs(contents: Contents) -> Contents:
         """A new order may take such an epoch's number, and its invoices must not be verified by the lost rules."""
         known = {*coming, *(epoch.number for _, epoch in partition.timeline.schedule)}
         pins = {key: int(key.removeprefix(EPOCH)) for key in contents.entries if key.startswith(EPOCH)}
@@ -194,8 +194,9 @@ async def recover_books(node: Host, partition: Home, old: Journal, coming: Colle
     async def recover(account: str) -> None:
         advertiser = f"the account {account}"
         try:
-            contents = without_unordered(await old.read_latest(partition.number, account, versions[account][-1]))
-            advertiser, attempt = contents.advertiser, partial(_book_lacking, node, partition, old, contents, unordered)
+            contents = without_lost_epochs(await old.read_latest(partition.number, account, versions[account][-1]))
+            advertiser = contents.advertiser
+            attempt = partial(_book_missing, node, partition, old, contents, unordered)
             for _ in range(ATTEMPTS):
                 if (done := await with_new_snapshots(attempt)) is None:
                     raise Damaged("they don't continue this cluster's")
@@ -227,7 +228,7 @@ def _is_another_order(node: Host, partition: int, pinned: Epoch) -> bool:
     return (own.rules, own.lists, own.sums) != (pinned.rules, pinned.lists, pinned.sums)
 
 
-async def _book_lacking(
+async def _book_missing(
     node: Host, partition: Home, old: Journal, contents: Contents, unordered: list[int]
 ) -> bool | None:
     """False if the books have changed meanwhile, and None if they have diverged. It may add to `unordered`."""

@@ -90,7 +90,7 @@ class Begun(Struct, frozen=True):
     """The old cluster's journal has some, and they were applied."""
     notes: tuple[str, ...] = ()
     unconfirmed: bool = False
-    """These two come from `Finished`."""
+    """This and `notes` are copied from `Finished`."""
 
 
 class Finished(Struct, frozen=True):

@@ -31,7 +31,7 @@ class Limits(NamedTuple):
 
     day: Decimal | None = None
     zone: str = ""
-    """Of `day`."""
+    """The time zone of `day`."""
     total: Decimal | None = None
     since: int = 0
     """There has been a `total` from this minute on, without a break."""

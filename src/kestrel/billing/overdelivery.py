@@ -103,7 +103,7 @@ class Capper:
         self._source, self._plan, self._counts, self._switched = (store, history, books), plan, counts, switched
         self._capped = cap_periods(store, history, books, plan, counts)
         self._last = max((each for each in issued if not each.only_adjusts), key=lambda each: each.number, default=None)
-        """It left nothing to adjust."""
+        """The latest invoice for a period, which left nothing to adjust."""
         self._at_last_terms: dict[Period, Capped] = {}
         self._recounted: dict[str, set[Cause]] = defaultdict(set)
         """By owner, why its counts have changed in the periods so far."""

@@ -106,7 +106,7 @@ def _warn_not_removed(removed: Lists, report: dict[str, Any]) -> None:
         note(f"Warning: {plural(more, 'more value')} unblocked nothing.")
 
 
-def see_through(client: Client, epoch: Epoch, args: argparse.Namespace) -> Epoch:
+def follow_to_end(client: Client, epoch: Epoch, args: argparse.Namespace) -> Epoch:
     number = epoch["epoch"]
     try:
         if not epoch["activated"]:

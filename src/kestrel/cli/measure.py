@@ -34,7 +34,7 @@ def run(args: argparse.Namespace) -> int:
             return 0
         epoch = epochs.get_epoch(client, epochs.create(client, args, {"activate": args.yes}))
         if not args.no_wait:
-            epoch = epochs.see_through(client, epoch, args)
+            epoch = epochs.follow_to_end(client, epoch, args)
     return epochs.finish(epoch, args, is_new=True)
 
 

@@ -36,10 +36,10 @@ from kestrel.cli.epochs import (
     all_epochs,
     create,
     finish,
+    follow_to_end,
     get_epoch,
     get_preview,
     print_preview,
-    see_through,
 )
 from kestrel.cli.listfile import as_sent, read_edits
 from kestrel.cli.output import note, print_json, print_table, say
@@ -121,7 +121,7 @@ def run(args: argparse.Namespace) -> int:
         if args.action == "show":
             epoch = _show(client, epoch, args.json)
         elif args.action not in ("pause", "cancel", "accept") and not args.no_wait:
-            epoch = see_through(client, epoch, args)
+            epoch = follow_to_end(client, epoch, args)
     return finish(epoch, args, is_new=args.action not in ACTIONS)
 
 

@@ -91,9 +91,9 @@ class Kept:
                     self.seal()
                 self._empty(span)
         if len(self.spans) > _EMPTY_SPANS and not self.spans[_EMPTY_SPANS].size:
-            self._thin(settled)
+            self._merge_empty_spans(settled)
 
-    def _thin(self, settled: Set[Run]) -> None:
+    def _merge_empty_spans(self, settled: Set[Run]) -> None:
         empty = [span for span in self.spans if not span.size and span is not self._open]
         while len(empty) > _EMPTY_SPANS:
             first = empty[index := cheapest_merge([span.marks for span in empty])]

@@ -76,7 +76,7 @@ class Marks:
         return sorted(times, key=times.__getitem__)
 
     def ended_runs(self) -> set[Run]:
-        """Those after which the same log has a higher position."""
+        """The runs after which the same log has a higher position."""
         last = {run[:2]: run for run in sorted(self.highest, key=lambda run: self.highest[run][0])}
         return self.highest.keys() - last.values()
 

@@ -98,7 +98,7 @@ class Worker:
         self._waiting: list[tuple[Hit, Exchange]] = []
         """Hits whose events go into the next sync."""
         self._stalled: list[Hit] = []
-        """They go into it too, but have had their answers."""
+        """Hits that have been answered already, and whose events go into the next sync too."""
         self._has_hits = asyncio.Event()
         self._is_stalled = self._is_stopping = False
         self._warned_at: dict[str, float] = {}

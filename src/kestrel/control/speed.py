@@ -10,7 +10,7 @@ from itertools import islice, repeat
 from statistics import fmean, median, median_low
 
 FIRST_SAMPLES, SAMPLES = 9, 15
-LOSSES = 61
+LOSS_SAMPLES = 61
 """Samples. Time must be lost in most of them, so a fault of seconds moves no replica."""
 RECENT_LOSSES = 6
 TOLERATED = 1.2
@@ -25,7 +25,7 @@ class Speedometer:
 
     def __init__(self) -> None:
         self._samples: deque[float] = deque(maxlen=SAMPLES)
-        self._losses: deque[float] = deque([0.0] * LOSSES, maxlen=LOSSES)
+        self._losses: deque[float] = deque([0.0] * LOSS_SAMPLES, maxlen=LOSS_SAMPLES)
 
     @property
     def work_us(self) -> int:
@@ -34,7 +34,7 @@ class Speedometer:
 
     @property
     def recent_work_us(self) -> int:
-        """The same with what it has just lost."""
+        """As `work_us`, but with only the time that the machine has just lost."""
         return self._work_us(fmean(islice(reversed(self._losses), RECENT_LOSSES)))
 
     def _work_us(self, lost: float) -> int:

@@ -166,12 +166,12 @@ async def _require_ended(node: Host, some: list[Order]) -> None:
     for each in await describe(node, [order for order in some if not order.ended]):
         if each["state"] not in ("active", "cancelled"):
             raise Conflict(
-                f"epoch {each['epoch']} is {each['state']}; {_way_to_end(each)}. "
+                f"epoch {each['epoch']} is {each['state']}; {_how_to_end(each)}. "
                 "Only an epoch without replay_from is taken meanwhile"
             )
 
 
-def _way_to_end(epoch: dict[str, Any]) -> str:
+def _how_to_end(epoch: dict[str, Any]) -> str:
     """Only an activated epoch ends by itself."""
     go_on = f"`kestrel replay {'resume' if epoch['state'] == 'paused' else 'watch'} {epoch['epoch']}`"
     if epoch["activated"]:

@@ -167,7 +167,7 @@ class ReplayFollower:
 
 
 def _is_taking_up_rules(node: Host, partition: Home) -> bool:
-    """Those may then owe a recount."""
+    """Rules that the partition has yet to enforce may need a recount."""
     is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
     return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
 

@@ -79,9 +79,9 @@ def compare_totals(
             changed[advertiser] += 1
             candidates.append((advertiser, campaign, counts))
             if len(candidates) > 4 * CAMPAIGNS:  # Further rows can't give a turn to one that has none now.
-                candidates = _in_turns(candidates)
+                candidates = _most_changed_in_turns(candidates)
     campaigns: dict[str, dict[str, tuple[int, ...]]] = {advertiser: {} for advertiser in sorted(changed)}
-    for advertiser, campaign, counts in _in_turns(candidates):
+    for advertiser, campaign, counts in _most_changed_in_turns(candidates):
         campaigns[advertiser][campaign] = counts
     abridged = tuple(name for name, listed in campaigns.items() if len(listed) < changed[name])
     restated = Restatement(start, min(end, replay_end(schedule, number)), totals, campaigns, abridged)
@@ -89,8 +89,8 @@ def compare_totals(
     return with_minutes(store, restated, blocks, schedule, number, start, end, frozen)
 
 
-def _in_turns(rows: list[_Row]) -> list[_Row]:
-    """Those for which there is room."""
+def _most_changed_in_turns(rows: list[_Row]) -> list[_Row]:
+    """Up to `CAMPAIGNS` rows. Advertisers take turns to give their most changed campaign."""
     own: dict[str, list[_Row]] = defaultdict(list)
     for row in rows:
         own[row[0]].append(row)

@@ -74,7 +74,7 @@ class Files:
         self._unanswered: dict[str, list[float]] = defaultdict(list)
         """For each node, when its unanswered calls began. Paced ones may take any time, and stand as infinity."""
         self._late: set[str] = set()
-        """Those whose last urgent copy was not on time."""
+        """The nodes whose last urgent copy was not on time."""
         self._receiving: set[str] = set()
         self._listing = asyncio.Lock()
         self._tidying: dict[int, asyncio.Task[None]] = {}

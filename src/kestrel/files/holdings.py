@@ -181,8 +181,8 @@ class Holdings:
             self._work.clear()
             while self._suspects:
                 await _logged(self.check(self._suspects.popitem()[1]))
-            await self._in_turns(self._restore_small, self._small_batches())
-            await self._in_turns(self._restore, missing := self._missing())
+            await self._a_few_at_a_time(self._restore_small, self._small_batches())
+            await self._a_few_at_a_time(self._restore, missing := self._missing())
             if any(holding.missing for holding in self.of.values()):
                 await asyncio.sleep(REPAIR_RETRY_S + len(missing) / 100)
                 self._work.set()
@@ -198,7 +198,7 @@ class Holdings:
                 alike[frozenset(ref.holders)].append(ref)
         return (batch for refs in alike.values() for batch in _together(refs) if len(batch) > 1)
 
-    async def _in_turns(self, restore: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+    async def _a_few_at_a_time(self, restore: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
         """A few at a time, and none waits for a slow one."""
         remaining = iter(items)
 

@@ -58,6 +58,7 @@ RETRY_S = 3.0
 ARRIVING_S = 10.0
 """A large file may be published before its third copy has arrived. For so long, that is not reported as missing."""
 COMING_HOME_S = 60.0
+"""For so long, a stripe's new block is not counted as missing on its home's replicas."""
 _FILES_BETWEEN_PAUSES = 256
 _EXAMINED_BETWEEN_PAUSES = 32
 _CALL_S = 5.0

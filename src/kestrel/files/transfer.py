@@ -178,7 +178,7 @@ class Transfers:
         if download.task.cancelled():
             raise Unavailable(f"the transfer of {ref.name} was interrupted; try again")
         if isinstance(getattr(error := download.task.result(), "__cause__", None), OSError):
-            await self._give_way_unless_found(ref)
+            await self._avoid_leading_unless_found(ref)
         if error:
             raise error
 
@@ -253,14 +253,14 @@ class Transfers:
         for download in self._downloads.values():
             download.task.cancel()
 
-    async def _give_way_unless_found(self, ref: FileRef) -> None:
+    async def _avoid_leading_unless_found(self, ref: FileRef) -> None:
         """A name with a bad inode can be neither read, replaced nor deleted. Only another node can serve that file."""
         try:
             await self._copies.run(self._copies.store.has, ref)
         except UnreadableFile as error:
             if partition := self._node.partitions.get(partition_of_file(ref.name)):
                 cure = f"Check the file system of {self._node.name}, or give it a new disk"
-                partition.give_way(f"{error}. It can't be replaced either. {cure}")
+                partition.avoid_leading(f"{error}. It can't be replaced either. {cure}")
 
     def _start(self, ref: FileRef, urgency: Urgency, spread_s: float) -> _Download:
         if len(self._downloads) >= _MOST_WAITING:

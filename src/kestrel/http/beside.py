@@ -17,7 +17,7 @@ LEAST_SOCKETS = 16
 """A thread and its wake-up cost the loop as much as a few sockets do."""
 _JUDGED_EVERY_S = 1.0
 _BUSY = 0.15
-"""Of the time. A loop that runs for less needs no help."""
+"""A share of the time. A loop that runs for less needs no help."""
 _CROWDED = 0.25
 """If the loop waits for a core for this share of the time that it runs, there is no core for a thread either."""
 

@@ -18,7 +18,7 @@ class Message(Struct, array_like=True, gc=False):
     """A frame that takes the shared channel."""
 
     name: bytes
-    """Of the relay's local socket."""
+    """The name of the relay's local socket."""
     after_bytes: int
     """So much of that socket's input comes first."""
     good_until: float

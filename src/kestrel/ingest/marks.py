@@ -75,7 +75,7 @@ class Marks:
         return json_response({"marks": list(map(verdict, claims))})
 
     def _claims_of(self, text: str) -> list[Claim] | Verdict:
-        """Or the verdict, if no log of this cluster can have it.
+        """The mark's claims, or else the verdict if no log of this cluster can have it.
 
         A restore may have a new secret, and its senders need an answer all the same. Its backup doesn't name a cluster
         that was restored from it before, so until it is confirmed, it takes any cluster for one that it replaces.

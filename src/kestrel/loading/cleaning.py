@@ -46,7 +46,7 @@ def reject_changed(field: str, written: pa.Array, clean: pa.Array, faults: Fault
         faults.add(mask_of(pc.not_equal(written, clean)), lambda row: why_rejected(field, written[row].as_py()))
 
 
-def unspaced(written: pa.Array, clean: pa.Array, columns: list[pa.Array]) -> pa.Array:
+def without_padding(written: pa.Array, clean: pa.Array, columns: list[pa.Array]) -> pa.Array:
     """Without its leading spaces where the row has some after every delimiter, since that is the file's style."""
     if clean.equals(written):
         return written

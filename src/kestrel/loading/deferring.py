@@ -18,7 +18,7 @@ BUFFER_BYTES = 256 * MIB
 _CLOSE_S = 2.0
 
 
-class Deferring:
+class DeferredEvents:
     def __init__(self, transport: Transport, rejects: Path) -> None:
         """Its queue lies beside the file of rejects. Beside a pipe or a terminal, it is in memory."""
         is_file = not rejects.is_symlink() and (rejects.is_file() or not rejects.exists())

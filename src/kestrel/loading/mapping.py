@@ -54,13 +54,13 @@ class Mapping:
     amounts: dict[str, str] = field(default_factory=dict)
     """The fields that are read as amounts, each with its column. A field that another flag fills ignores that."""
     keys: dict[str, str] = field(default_factory=dict)
-    """Likewise for those that are read as a view's keys."""
+    """The fields that are read as a view's keys, each with its column, as in `amounts`."""
     decimal: str | None = None
     """The decimal mark of amounts that are written as text."""
     summed: dict[str, tuple[str, ...]] = field(default_factory=dict)
     """The fields that the cluster sums, and for which types. They can refuse a file or a row, but change no event."""
     viewed: tuple[str, ...] = ()
-    """Likewise the fields of its views."""
+    """The fields of the cluster's views. Like `summed`, they can refuse a file or a row, but change no event."""
     without: tuple[str, ...] = ()
     """Fields of sums and views that these events may miss."""
     for_digest: bool = False
@@ -264,7 +264,7 @@ class Mapping:
                 cleaning.reject_changed(name, before, after, faults)
         elif name == "id" and self.spelling is Spelling.TABLE:
             for before, after in zip(written, parts, strict=True):
-                cleaning.reject_changed(name, cleaning.unspaced(before, after, row), after, faults)
+                cleaning.reject_changed(name, cleaning.without_padding(before, after, row), after, faults)
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
         for part in parts if name in NAMES and len(parts) > 1 and not self.verbatim else ():
             values.refuse_rewritten_numbers(name, part, faults, whole_too=False)

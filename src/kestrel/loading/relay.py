@@ -34,7 +34,7 @@ from kestrel.client.transport import Transport
 from kestrel.client.witness import Witness, read_marks
 from kestrel.errors import Invalid, KestrelError
 from kestrel.limits import EVENTS_IN_BODY, MIB
-from kestrel.loading.deferring import Deferring
+from kestrel.loading.deferring import DeferredEvents
 from kestrel.loading.formats import Formats
 from kestrel.loading.kafka import Commit, Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
@@ -188,7 +188,7 @@ class Relay:
         self._changed = asyncio.Condition()
         self._offsets: dict[Partition, Offsets] = {}
         self._committing = asyncio.Lock()
-        self._witness, self._deferring = Witness(transport), Deferring(transport, rejects.path)
+        self._witness, self._deferring = Witness(transport), DeferredEvents(transport, rejects.path)
         self._unreadable: Invalid | None = None
         self._last_rejected: Message | None = None
 

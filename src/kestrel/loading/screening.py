@@ -1,4 +1,4 @@
-"""Asks each advertiser's own partition what only it knows about an import's rows."""
+"""Asks each partition which of an import's rows it would reject, has imported already, or leaves out of a sum."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable

@@ -138,7 +138,7 @@ async def screen_events(node: Node, partition: Home) -> bool:
     if not (parts := intake.first_parts()):
         return False
     scopes, findings = partition.scopes(parts), []
-    slow = asyncio.get_running_loop().call_later(SLOW_SCREENING_S, partition.give_way, UNSCREENED)
+    slow = asyncio.get_running_loop().call_later(SLOW_SCREENING_S, partition.avoid_leading, UNSCREENED)
     try:
         if scopes:
             job = screen.job(partition.timeline, scopes, parts, node.now().monotonic)
@@ -147,7 +147,7 @@ async def screen_events(node: Node, partition: Home) -> bool:
         intake.turn_away()
         screen.failed_jobs += 1
         if screen.failed_jobs >= FAILED_SCREENINGS:
-            partition.give_way(f"{UNSCREENED}: {error}")
+            partition.avoid_leading(f"{UNSCREENED}: {error}")
         raise
     finally:
         slow.cancel()

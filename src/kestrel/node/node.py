@@ -291,7 +291,7 @@ class Node:
                 self._ailing_until = now + RECOVERY_S
             for partition in self.partitions.values() if self.control.is_cut_from_store else ():
                 if partition.leading:
-                    partition.give_way(f"its leader, {self.name}, can't reach the metadata store", 1.0)
+                    partition.avoid_leading(f"its leader, {self.name}, can't reach the metadata store", 1.0)
             self.wal.delete_remains()
             await asyncio.sleep(until_tick(0.25))
 

@@ -265,7 +265,7 @@ class Replication:
             cause = f"{knock.complainant} can't connect to {knock.node}, though other nodes can. Check the firewall"
             for number, partition in self.partitions.items():
                 if home_of(number) == home_of(knock.partition):  # Or balancing would hand it another of those logs.
-                    partition.give_way(cause, unreached.HEEDED_S)
+                    partition.avoid_leading(cause, unreached.HEEDED_S)
         return True
 
     async def _log_end(self, request: AskLogEnd) -> LogEnd:

@@ -155,12 +155,12 @@ class Shard(ABC):
 
     @property
     def defect(self) -> str:
-        """What lately made this replica give way."""
+        """Why this replica avoids leading, if it does."""
         cause, until = self._defect
         return cause if self.node.now().monotonic < until else ""
 
-    def give_way(self, cause: str, seconds: float = DEFECT_S) -> None:
-        """Lets a fitter replica lead, for as long as this is called again and again."""
+    def avoid_leading(self, cause: str, seconds: float = DEFECT_S) -> None:
+        """Lets a fitter replica lead for that long, and raises an alarm with the cause. Each call extends the time."""
         self._defect = cause, max(self._defect[1], self.node.now().monotonic + seconds)
 
     def shun(self) -> None:

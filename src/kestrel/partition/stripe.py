@@ -98,7 +98,7 @@ class StripeShard(Shard):
         """A stripe that has stopped may be deleted without another round, so these events must not be acknowledged."""
         logger.error("log %d has events at position %d, after it stopped. This is a bug", self.number, entry.position)
         if self.leading:
-            self.give_way("it wrote events after it had stopped taking them, and acknowledged none. This is a bug")
+            self.avoid_leading("it wrote events after it had stopped taking them, and acknowledged none. This is a bug")
             self._stop_serving()
 
     def _forget_leadership(self, cause: str) -> None:

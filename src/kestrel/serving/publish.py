@@ -109,7 +109,7 @@ class _Asked(NamedTuple):
     number: int
     fetch: Fetch
     key: tuple[str, int] | None
-    """Of a standing fetch."""
+    """Only a standing fetch has a key."""
     arrived: float
     takes_referral: bool
     answers: int = 0

@@ -52,7 +52,7 @@ class Referral(NamedTuple):
     mark: Watermark
     """The leader's last. It has an age."""
     began: float
-    """It lies before that snapshot."""
+    """A moment before that snapshot was taken."""
     taken_at: float
 
     def dated(self, update: Update) -> Update | None:

@@ -111,7 +111,7 @@ class Relisting:
         if not may_relist(timeline, names):
             return False
         settings, schedule = timeline.settings, list(timeline.schedule)
-        minutes = _made_whole(timeline, names)
+        minutes = _complete_ranges(timeline, names)
         record = Relisted((), (), tuple(names), tuple(minutes), timeline.archived, timeline.switched)
         listed = {file.name: file for each in minutes for file in timeline.archives_around(*each)}
         archives = [file for file in (*listed.values(), *copies) if file.kind == "archive" and file.name not in lost]
@@ -142,7 +142,7 @@ class Relisting:
         return await self._partition.propose(replace(record, added=await self._unpublished.confirm(added)))
 
 
-def _made_whole(timeline: Timeline, names: Sequence[str]) -> list[Range]:
+def _complete_ranges(timeline: Timeline, names: Sequence[str]) -> list[Range]:
     """The unexpired minutes around those archives that lack no other one."""
     others = [(each.start, each.end) for name, each in timeline.absent.items() if each.frozen and name not in names]
     own = joined((max(timeline.absent[name].start, timeline.floor), timeline.absent[name].end) for name in names)

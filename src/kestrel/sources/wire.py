@@ -90,7 +90,7 @@ class Barred(Struct, frozen=True):
     floor: int
     lost: list[tuple[int, int]]
     position: Annotated[int, levels.Since(7)] = 0
-    """Of the end of its log."""
+    """The position at which the partition's log ends."""
     gaps: Annotated[list[Gap], levels.Since(7)] = []
 
 

@@ -17,7 +17,7 @@ PATIENCE_S, PATIENCE_S_PER_MIB = 0.03, 0.06
 
 
 class Adder:
-    """One leadership's."""
+    """Adds up the rounds of one leadership, with at most one job in a worker at a time."""
 
     def __init__(self, node: Host) -> None:
         self._node = node

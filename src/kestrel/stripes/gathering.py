@@ -158,7 +158,9 @@ class Gatherer:
             await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
             raise Unavailable(failure.cause)
         self._hopeless.clear()
-        reports = _up_to_first_suspension([answers.get(number) or _nothing(each) for number, each in requests.items()])
+        reports = _up_to_first_suspension(
+            [answers.get(number) or _empty_report(each) for number, each in requests.items()]
+        )
         whole = {number: answered[number] for number, each in zip(requests, reports, strict=True) if each.is_complete}
         reached = {number: self._reached.get(number, (0, 0)) for number in requests}
         reached |= {number: (each.request.round[1], each.stamp) for number, each in whole.items()}
@@ -270,7 +272,7 @@ class Gatherer:
         finally:
             for each in calls:
                 each.cancel()
-        return _nothing(request)  # The round will be void.
+        return _empty_report(request)  # The round will be void.
 
     def _current_rules(self) -> tuple[RulesVersion, bytes]:
         timeline, switching = self._partition.timeline, self._rounds.switching
@@ -283,7 +285,7 @@ class Gatherer:
         return self._rules
 
 
-def _nothing(request: AskStretch) -> Report:
+def _empty_report(request: AskStretch) -> Report:
     return Report(Stretch(request.stripe.number, request.stripe.gathered, request.stripe.gathered))
 
 

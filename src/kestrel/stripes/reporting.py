@@ -67,7 +67,7 @@ class Reporter:
             troubles.note(DUTY, error)
             failing_since.reports = failing_since.reports or began
             if self._node.now().monotonic > failing_since.reports + FAILING_S and not isinstance(error, StillOpening):
-                partition.give_way(f"this node could not report to its partition, so it lets others lead: {error}")
+                partition.avoid_leading(f"this node could not report to its partition, so it lets others lead: {error}")
             if isinstance(error, Unfetchable):
                 return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
             cause = f"log {partition.number}: {troubles[DUTY]}"
@@ -100,7 +100,7 @@ class Reporter:
                 rules.require_code()
             except (Invalid, Unavailable) as error:
                 if not isinstance(error, StillOpening):
-                    partition.give_way(str(error))
+                    partition.avoid_leading(str(error))
                 raise
             await rules.compile()
             self._rules[partition] = rules

@@ -39,7 +39,7 @@ CUT_EVERY_S = 0.1
 """Planned stripes trail the old logs by about this long."""
 PROGRESS = 0.7
 """A planned stripe is still catching up while each load takes less than this share of the last one's time."""
-SHORT_S = 0.4
+SHORT_LOAD_S = 0.4
 """It has caught up anyway once its next load should take this long. The one in the pause is shorter still."""
 HEAD_START_S = 1.0
 NOTED_S = 0.5
@@ -190,7 +190,7 @@ async def fold_from_archive(node: Host, partition: StripeShard, rebuild: Rebuild
                 break
             took_s = node.now().monotonic - began
             next_s = took_s * took_s / last_took_s if 0 < last_took_s < math.inf else took_s
-            is_gaining = took_s < PROGRESS * last_took_s and next_s > SHORT_S
+            is_gaining = took_s < PROGRESS * last_took_s and next_s > SHORT_LOAD_S
             is_warm = has_all and bool(partition.replica.leader) and not is_gaining
             if partition.replica.leader and took_s > NOTED_S:
                 said = partition.number, fold.remembered, took_s, len(later.pieces), len(history.files)

@@ -14,7 +14,7 @@ _WANTED_FOR_MS = 7 * 24 * 3_600_000
 
 class Pause(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     position: int
-    """Of the first entry after it."""
+    """The position of the first entry after the pause."""
     time: int
     """That entry's log time."""
     length_ms: int

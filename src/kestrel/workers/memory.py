@@ -15,8 +15,8 @@ BUFFER_BYTES = 32 * 1024 * 1024
 """A node maps a larger buffer by itself. glibc allows no higher threshold."""
 RELEASE_EVERY_S = 30.0
 _STEADY_GROWTH, _STEADY_PERIODS = 9 / 8, 10
-_BUSY = 0.15
-"""Of a core."""
+_BUSY_CORES = 0.15
+"""A process that uses this share of a core is not calm."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
@@ -68,7 +68,7 @@ async def release_now_and_then() -> None:
         used_s = time.process_time()
         await asyncio.sleep(RELEASE_EVERY_S)
         least, periods = min(least, size := heap_bytes(os.getpid())), periods + 1
-        is_calm = time.process_time() < used_s + _BUSY * RELEASE_EVERY_S
+        is_calm = time.process_time() < used_s + _BUSY_CORES * RELEASE_EVERY_S
         if is_calm or size > _STEADY_GROWTH * least or periods >= _STEADY_PERIODS:
             await asyncio.to_thread(release_freed_memory)
             least, periods = size, 0

@@ -38,7 +38,7 @@ class Look:
         self.version: tuple[int, int] | None = before.version if before else None
         """The sheet, and its update."""
         self.position: int = before.position if before else 0
-        """That of the books and blocks that the sheet has."""
+        """The log position of the books and blocks that the sheet has."""
         self.unsent: Unsent = before.unsent if before else Unsent()
         self.is_behind: bool = before.is_behind if before else False
         self._quiet: Snapshot | None = before._quiet if before else None

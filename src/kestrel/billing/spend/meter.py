@@ -60,7 +60,7 @@ class Meter:
         self._last: Snapshot | None = None
         self._prices = PriceList({})
         self._exact: Lines | None = None
-        """Of the blocks."""
+        """The lines of the blocks' counts, or None until those have been read."""
         self._reopened: set[int] = set()
         self.outdated: dict[int, bool] = {}
         """The advertisers whose `opening` must be read again, each with whether it seems to have spent a budget."""

@@ -348,7 +348,7 @@ def too_far_back(minutes: int) -> Invalid:
 
 
 class NetworkStreams:
-    """Those of one process."""
+    """One process's streams of the whole network."""
 
     def __init__(self, host: Asker, period_s: Callable[[], float]) -> None:
         self._host, self._period_s = host, period_s

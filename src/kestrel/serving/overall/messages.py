@@ -80,7 +80,7 @@ class Totals(Struct, frozen=True):
     start: int
     closed_until: int
     epoch: int
-    """That of new windows."""
+    """The epoch under which new windows are counted."""
     is_current: bool
     """A leader has confirmed that it is."""
     waited_s: float
