@@ -1,6 +1,6 @@
 # Bug 113: refusals come late, and the history check passed a silent gateway
 
-**Status:** partly fixed. All three seeds still failed their last run, each in one flood: see [the second attempt](#a-second-attempt).
+**Status:** partly fixed. All three seeds still failed their last run, each in one flood: see [the second attempt](#a-second-attempt). The latest runs are in [bug 1820](bug-1820-overdue-crowd-was-accepted-slowly.md#the-unchanged-check).
 
 ## Who found it
 

@@ -38,6 +38,21 @@ Both versions ran at once, on four cores each, with three floods for each row:
 That is weak evidence by itself, and the trace and the model carry the rest. In the second row both versions were in time again 2 s after the spinning, so the slow state needs a core that stays short.
 **A node that gets about a tenth of a core still refuses late** while that lasts, which is [bug 113](bug-113-late-refusals.md). So the seed can still fail on a crowded machine.
 
+## The unchanged check
+
+These are all its runs to a verdict. None lost an event, gave a wrong answer or left a request unanswered.
+
+| Seed | Code | Cores, and the machine's load | Verdict |
+|---|---|---|---|
+| 11205 | Before the fix | Eight; 3 at its start | Passed |
+| 11205 | After | Four; 41 | **Failed:** 89 of one flood's 33,768 refusals took up to 1.05 s |
+| 11301, under TLS | After | Four; 41 | Passed |
+
+**So seed 11205 still fails.** Those 89 were sent within 3 ms, in a half second with 3,100 refused requests. The next half second's slowest took 0.7 s, and the one after it 0.44 s.
+That is a burst that starved nodes can't refuse fast enough, and not the lasting state that was fixed. The run had no probe.
+
+Accepting and refusing took about 13% of a flooded node's time, and each gets at most 0.1 s of an iteration. **Left to try:** lift that limit while the oldest is near its second, and see what it costs live senders.
+
 ## Wrong guesses
 
 - **That a planned leader's fold holds the loop,** 4 MiB at a time. In four restarts with 1 to 5 million ids in each fold, the longest stalls were those of ordinary saving, with or without smaller slices.
