@@ -207,6 +207,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Why runs near capacity failed with CPU to spare](tracing-capacity.md)
 - [Capacity of 0.7.0, and a collapse that did not repeat](capacity-of-0.7.0.md)
 - [Cheaper loops: huge pages, peers' TLS, and a ledger at capacity](cheaper-loops.md)
+- [Cheaper messages, and the ledger at the release](cheaper-messages.md)
 - [Forking workers from one warm process](forked-workers.md)
 - [Flat memory](flat-memory.md)
 - [What a node's memory holds](memory-of-folds.md)

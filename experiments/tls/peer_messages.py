@@ -17,6 +17,7 @@ import uvloop
 from msgspec import Struct
 
 from kestrel.bench import tls
+from kestrel.net.admission import Origin, Unchecked
 from kestrel.net.rpc import Network
 from kestrel.topics import topic
 from kestrel.workers.memory import keep_freed_buffers
@@ -32,6 +33,7 @@ async def main():
         return f"127.0.0.1:{far.port}"
 
     keep_freed_buffers()
+    Unchecked.origin = Origin(level=7)
     with tempfile.TemporaryDirectory() as folder:
         tls.certify_loopback(Path(folder))
         client, server = tls.client_context(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
