@@ -105,6 +105,18 @@ Five of the simulator's fingerprints stayed the same. A rolling upgrade from 0.6
 
 † Estimates from the profile.
 
+## Attempts to break it
+
+A model that wrote none of it found no fault in `7cc028cb`.
+
+| Tried | Result |
+|---|---|
+| Reading the C for bounds, overflow and reference counts | A length is compared with the read before any byte of the body is hashed. The buffer is released on every path. |
+| 30,000 streams of split, joined, nested, truncated, damaged and oversize frames, with the address and undefined-behaviour sanitizers | The same frames and errors as without the short way. `tests/net/test_frame_cuts.py` runs 1,000 of them. |
+| In that build: every size below 2,200 bytes and three larger ones, unaligned reads, and 250,000 calls with wrong arguments | Headers equal those of `struct` and `xxhash`. No report from the sanitizers. |
+| 200,000 calls on one buffer | Its reference count and that of `None` were unchanged. |
+| The history check on three nodes, with large events, kills, pauses and slow machines: an upgrade from 0.6.0 in plain (seed 1910) and under TLS (1911), and TLS alone (1912) | Every promise held. These nodes also had an unreleased change to handovers. |
+
 ## What stands in the way
 
 - **The profile is flat.** Going from 1.25 to 1.4 takes 11% off an event. The largest function of a node has 6%, and it reads, decrypts and decodes in native code. The levers in the last table add up to about 3%.

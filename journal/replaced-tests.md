@@ -236,4 +236,13 @@ That reader did not reproduce the failure either. One order is no longer reached
 
 `test_the_oldest_of_a_crowd_are_refused_and_the_newest_served` failed in about one run of twenty. Since the fix of bug 1585, a connection waits among the newcomers until a sweep has seen it, and each line has its own turn.
 A trace showed 105 of the oldest in one line and the rest in the other, so some of the oldest were rightly served. I had first blamed the size of a reading pass.
-The test now waits until all 400 are established, and passed 30 runs in 30. Its crowd and its assertion are the same. Nobody else has read this change.
+The test now waits until all 400 are established, and passed 30 runs in 30. Its crowd and its assertion are the same.
+
+## A second reading of that crowd, and of the tests of frames
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `b1ceebe8`, the crowd in one line | **As strict.** It only waits for more, and fails if a connection is never established. With lines that serve the oldest first, the test fails. It no longer meets a crowd in two lines by chance, but no order is promised between lines. |
+| `3faaf178` and `7cc028cb`, frames | They only add tests. |

@@ -53,6 +53,11 @@ That is a burst that starved nodes can't refuse fast enough, and not the lasting
 
 Accepting and refusing took about 13% of a flooded node's time, and each gets at most 0.1 s of an iteration. **Left to try:** lift that limit while the oldest is near its second, and see what it costs live senders.
 
+## A second reading
+
+A model that did not write `fe9439d6` found no fault in it. The new test fails with the old rule for the listener's slice. That reader ran no flood on real nodes.
+The passes end a second after the last refusal, and with empty lines they are 12.5 ms apart, so the loop does not spin. During that second, a newcomer can wait those 12.5 ms for a pass that used to begin at once.
+
 ## Wrong guesses
 
 - **That a planned leader's fold holds the loop,** 4 MiB at a time. In four restarts with 1 to 5 million ids in each fold, the longest stalls were those of ordinary saving, with or without smaller slices.
