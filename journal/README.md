@@ -255,6 +255,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [The finders' scripts on `61b8ba6e`](finders-scripts-on-0.6.0.md)
 - [Following the manual of sums and views](following-the-manual-of-sums.md)
 - [Marks and restores, checked by a model that wrote none of the code (bugs 1380 to 1385)](marks-and-restores-checked.md)
+- [The last check of losses, wrong answers and budgets in 0.7.0](last-check-of-losses-and-budgets.md)
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - [An outside check of 0.6.0](outside-check-of-0.6.0.md)
 - [An outside check of 0.7.0](outside-check-of-0.7.0.md)
