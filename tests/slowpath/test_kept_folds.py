@@ -38,3 +38,16 @@ async def test_the_fold_goes_after_a_loss_with_a_new_replica_and_in_time(monkeyp
     assert not forgets_on_leading(shard)
     shard.leading = False
     await until(lambda: forgotten)
+
+
+async def test_the_time_counts_from_the_last_term(monkeypatch):
+    shard, jobs = Replica(), []
+    workers = SimpleNamespace(notify=lambda lane, job, number: jobs.append(job))
+    node = SimpleNamespace(workers=workers, replication=SimpleNamespace(partitions={0: shard}))
+    for kept_s in 0, 45:
+        monkeypatch.setattr(keeping, "KEPT_S", kept_s)
+        with keeping.keeping_fold(node, shard):
+            jobs.clear()
+    shard.leading = False
+    await asyncio.sleep(0.01)
+    assert step.forget_partition not in jobs

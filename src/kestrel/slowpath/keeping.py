@@ -17,23 +17,36 @@ KEPT_S = 45.0
 
 _led_after = WeakKeyDictionary[Shard, Loss | None]()
 """The last loss that each replica knew of when it led. After another, its fold may have events that the log has not."""
+_timers = WeakKeyDictionary[Shard, asyncio.TimerHandle]()
 
 
 @contextmanager
 def keeping_fold(node: Host, shard: Shard) -> Iterator[None]:
     """For as long as the replica leads."""
-    number, loss = shard.number, shard.replica.route.loss
-
-    def forget_unless_leading() -> None:
-        if not ((present := node.replication.partitions.get(number)) and present.leading):
-            node.workers.notify("step", forget_partition, number)
-
-    if shard not in _led_after or _led_after[shard] != loss:
-        node.workers.notify("step", forget_partition, number)
-    _led_after[shard] = loss
+    if not _has_led_since_loss(shard):
+        node.workers.notify("step", forget_partition, shard.number)
+    _led_after[shard] = shard.replica.route.loss
     try:
         yield
     finally:
-        node.workers.notify("step", set_aside, number)
-        is_open = node.replication.partitions.get(number) is shard
-        asyncio.get_running_loop().call_later(KEPT_S * is_open, forget_unless_leading)
+        node.workers.notify("step", set_aside, shard.number)
+        _keep(node, shard)
+
+
+def _has_led_since_loss(shard: Shard) -> bool:
+    return shard in _led_after and _led_after[shard] == shard.replica.route.loss
+
+
+def _keep(node: Host, shard: Shard) -> None:
+    """The time counts from now."""
+    number = shard.number
+
+    def forget_unless_leading() -> None:
+        _timers.pop(shard, None)
+        if not ((present := node.replication.partitions.get(number)) and present.leading):
+            node.workers.notify("step", forget_partition, number)
+
+    if earlier := _timers.get(shard):
+        earlier.cancel()
+    is_open = node.replication.partitions.get(number) is shard
+    _timers[shard] = asyncio.get_running_loop().call_later(KEPT_S * is_open, forget_unless_leading)
