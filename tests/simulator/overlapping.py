@@ -9,7 +9,7 @@ import sys
 from collections import Counter
 from unittest.mock import patch
 
-from kestrel.slowpath import duties
+from kestrel.slowpath import duties, writers
 from tests.simulator.process import Background
 from tests.simulator.run import FAULTS_S, simulate
 
@@ -40,6 +40,7 @@ def overlapping(seed):
 
     with (
         patch("kestrel.fastpath.state.STEP_EVENTS", 3),
+        patch.object(writers, "LEAST_ROWS", 1),
         patch.object(Background, "spread_or_delete", slowly),
         counted() as behind,
     ):

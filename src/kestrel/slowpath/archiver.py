@@ -48,7 +48,7 @@ class Archiver(Protocol):
 
 @dataclass
 class LocalArchiver:
-    """For a shard that this node leads."""
+    """For a shard that this node leads, or a stripe whose writer it is."""
 
     node: Host
     shard: Shard
@@ -87,8 +87,10 @@ class LocalArchiver:
         return replace(cutover, files=tuple(replace(file, holders=(self.node.name,)) for file in cutover.files))
 
     async def copy_part(self, cutover: Cutover) -> Cutover:
+        """This node stays the first holder, for `writer_of`."""
+        nodes = sorted(self.shard.replica.route.nodes, key=lambda name: name != self.node.name)
         try:
-            files = await self.node.files.spread_or_delete(cutover.files, self.shard.replica.route.nodes)
+            files = await self.node.files.spread_or_delete(cutover.files, nodes)
         except Damaged as error:  # The next step writes the files again.
             raise Unavailable(str(error)) from error
         return replace(cutover, files=tuple(files))

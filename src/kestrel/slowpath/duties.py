@@ -133,7 +133,7 @@ async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun, sca
         return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
     if (published := await partition.propose(cutover)) and _may_seal(partition, step.job):
         await turns.wait_to_seal(partition, scale)
-        await seal_parts(node, partition, own, step.job)
+        await seal_parts(node, partition, own, step.job, step.parts)
     return published
 
 

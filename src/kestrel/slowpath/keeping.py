@@ -25,12 +25,20 @@ def keeping_fold(node: Host, shard: Shard) -> Iterator[None]:
     """For as long as the replica leads."""
     if not _has_led_since_loss(shard):
         node.workers.notify("step", forget_partition, shard.number)
+    node.workers.notify("step", set_aside, shard.number)  # It may have written parts since it last led.
     _led_after[shard] = shard.replica.route.loss
     try:
         yield
     finally:
         node.workers.notify("step", set_aside, shard.number)
         _keep(node, shard)
+
+
+def go_on_keeping(node: Host, shard: Shard) -> bool:
+    """For a former leader that is asked to use its fold. Returns whether it still has one that it may use."""
+    if may_use := shard in _timers and _has_led_since_loss(shard):
+        _keep(node, shard)
+    return may_use
 
 
 def _has_led_since_loss(shard: Shard) -> bool:

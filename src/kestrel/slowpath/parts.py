@@ -49,6 +49,8 @@ class Parts:
 
     def __init__(self, node: Host, earlier: Iterable[Parts] = ()) -> None:
         self.unpublished = Unpublished(node)
+        self.archivers: dict[int, RemoteArchiver] = {}
+        """Those that did the stripes' parts, by log."""
         self._written: dict[int, asyncio.Future[Cutover]] = defaultdict(asyncio.Future)
         self._earlier = [each._written for each in earlier]
 
@@ -85,6 +87,7 @@ async def run_parts(node: Host, timeline: Timeline, step: Step, parts: Parts) ->
         if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_by_dropping(stripe.gathered):
             raise Unavailable(f"log {stripe.number} is gone, and the next round has yet to note its events as lost")
     own = [(archiver, _part(timeline, step, index)) for index, archiver in _standing(node, timeline, step.after)]
+    parts.archivers = {archiver.stripe: archiver for archiver, _ in own}
     return await all_of(run_part(archiver, timeline, part, parts) for archiver, part in own)
 
 
@@ -143,7 +146,7 @@ def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
     )
 
 
-async def seal_parts(node: Host, home: Home, own: Archiver, step: Step) -> None:
+async def seal_parts(node: Host, home: Home, own: Archiver, step: Step, parts: Parts) -> None:
     """Publishes a run for each shard that has enough ids: first the home's, and then the stripes' together."""
     timeline, closed_until = home.timeline, home.timeline.exact_until
     through, until = timeline.archived, timeline.settings.generation(closed_until)
@@ -156,7 +159,8 @@ async def seal_parts(node: Host, home: Home, own: Archiver, step: Step) -> None:
         await home.propose(Sealed(run))
     stripes = timeline.spread.archiving.stripes
     seals = [
-        each.seal(sealing(stripes[index].number, (index, len(stripes)))) for index, each in _standing(node, timeline)
+        parts.archivers.get(each.stripe, each).seal(sealing(each.stripe, (index, len(stripes))))
+        for index, each in _standing(node, timeline)
     ]
     if runs := tuple(filter(None, await all_of(seals))):
         await home.propose(SealedStripes(runs))

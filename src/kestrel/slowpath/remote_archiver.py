@@ -1,9 +1,10 @@
-"""Carries a home's jobs to a stripe's leader, whose `LocalArchiver` does them."""
+"""Carries a home's jobs to a stripe's leader or writer, whose `LocalArchiver` does them."""
 
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterator
+import math
+from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.cluster import layouts
-from kestrel.errors import KestrelError, Unavailable
+from kestrel.errors import KestrelError, NotLeader, Unavailable
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.shard import STUCK_S
@@ -24,9 +25,11 @@ from kestrel.slowpath.archiver import LocalArchiver, OnWritten
 from kestrel.slowpath.compaction import Job
 from kestrel.slowpath.failures import REPORTED, Failure
 from kestrel.slowpath.host import Host
+from kestrel.slowpath.keeping import go_on_keeping
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import STEPS_AT_ONCE, NeedsOlderFiles, Sealing, Step
 from kestrel.slowpath.unpublished import Unpublished, route_of
+from kestrel.slowpath.writers import BEHIND_S, SILENT_S, ask_writer, writer_of
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, Rewrite
@@ -41,7 +44,7 @@ JOB_TIMEOUT_S = 600.0
 """A call is given up sooner if the stripe gets another leader."""
 FAILING_S = STUCK_S / 3
 """A stripe's leader whose parts have failed for this long gives way, before the home's leader would."""
-_LOOK_EVERY_S = 0.25
+_LOOK_EVERY_S, _CATCH_UP_EVERY_S = 0.25, 0.02
 SLOWEST_BYTES_PER_S = MIB
 
 
@@ -53,7 +56,14 @@ class RunPart(Struct, frozen=True):
     answers_early: Annotated[bool, levels.Since(7)] = False
     """Answer once the files are written, and copy them meanwhile."""
     written: Annotated[str, levels.Since(7)] = ""
-    """The first file of such an answer. Answer once they have their copies. A new leader does the part again."""
+    """The first file of such an answer. Answer once they have their copies. Another node does the part again."""
+    for_writer: Annotated[bool, levels.Since(7)] = False
+    """The receiver need not lead any more, if it has kept its fold."""
+
+    @property
+    def through(self) -> int:
+        """Where the part ends in the stripe's log."""
+        return self.step.stretches[-1].through if self.step.stretches else self.after
 
 
 class PartDone(Struct, frozen=True):
@@ -67,6 +77,7 @@ class PartDone(Struct, frozen=True):
 @topic(0x27F0B9D4)
 class SealPart(Struct, frozen=True):
     sealing: Sealing
+    for_writer: Annotated[bool, levels.Since(7)] = False
 
 
 class PartSealed(Struct, frozen=True):
@@ -101,14 +112,18 @@ class RemoteArchiver:
     stripe: int
     archived: int = 0
     """Where the stripe's next part begins in its log."""
+    writer: str = ""
+    """Who gave the last answer about a part, and so has the fold to seal. It is empty if the leader was asked."""
 
     async def archive(self, step: Step, unpublished: Unpublished, on_written: OnWritten) -> Cutover:
         route = route_of(self.node, self.stripe)
         # If a broken stripe did its part twice, the second might have fewer events than the home has counted.
         early = self.timeline.level >= 7 and not step.may_lack_events
-        on_written(cutover := await self._run(RunPart(step, self.archived, answers_early=early)))
+        writer = writer_of(step) if early else ""
+        on_written(cutover := await self._run(RunPart(step, self.archived, answers_early=early), writer))
         if early and cutover.files:
-            cutover = await self._run(RunPart(step, self.archived, written=cutover.files[0].name))
+            first = cutover.files[0]
+            cutover = await self._run(RunPart(step, self.archived, written=first.name), writer and first.holders[0])
         unpublished.add(cutover.files, route)
         if blocks := [file for file in cutover.files if file.kind == "block"]:
             with suppress(Unfetchable, TimeoutError):
@@ -116,7 +131,8 @@ class RemoteArchiver:
         return cutover
 
     async def seal(self, sealing: Sealing) -> RunRef | None:
-        return (await self._call(SealPart(sealing), PartSealed)).run
+        sealed = await self._ask(self.writer, SealPart(sealing, for_writer=True), PartSealed)
+        return (sealed or await self._call(SealPart(sealing), PartSealed)).run
 
     async def merge(self, job: Job, held_bytes: int, unpublished: Unpublished) -> Rewrite:
         """The home learns the files' names before they are copied, so that it tells no holder that they are garbage."""
@@ -127,13 +143,22 @@ class RemoteArchiver:
         added = await self._call(CopyMerged(self.stripe, rewrite.added), tuple[FileRef, ...], timeout_s)
         return replace(rewrite, added=added)
 
-    async def _run(self, request: RunPart) -> Cutover:
-        done = await self._call(request, PartDone)
+    async def _run(self, request: RunPart, writer: str) -> Cutover:
+        done = await self._ask(writer, replace(request, for_writer=True), PartDone)
+        if done is None or (done.failure and writer != self.node.leaders.leader_of(self.stripe)):
+            done, writer = await self._call(request, PartDone), ""
+        self.writer = writer
         if done.failure:
             raise done.failure.error()
         if done.cutover is None:
             raise NeedsOlderFiles(done.older_minutes)
         return done.cutover
+
+    async def _ask(self, writer: str, request: Struct, reply_type: type[T]) -> T | None:
+        if not writer:
+            return None
+        asking = ask_writer(self.node, writer, self.stripe, request, reply_type, JOB_TIMEOUT_S)
+        return await _unless_ended(self.node, self.timeline, self.stripe, asking)
 
     async def _call(self, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S) -> T:
         return await call_stripe(self.node, self.timeline, self.stripe, request, reply_type, timeout_s)
@@ -142,8 +167,13 @@ class RemoteArchiver:
 async def call_stripe(
     node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T], timeout_s: float = JOB_TIMEOUT_S
 ) -> T:
+    call = node.leaders.call(number, request, reply_type, timeout_s, bulk=True)
+    return await _unless_ended(node, timeline, number, call)
+
+
+async def _unless_ended(node: Host, timeline: Timeline, number: int, work: Awaitable[T]) -> T:
     """It gives up if the stripe ends, since its log is then deleted."""
-    call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, timeout_s, bulk=True))
+    call = asyncio.ensure_future(work)
     try:
         while not (await asyncio.wait([call], timeout=_LOOK_EVERY_S))[0]:
             if timeline.spread.seat_of(number) is None or layouts.has_ended(node.view.documents, number):
@@ -158,11 +188,15 @@ async def call_stripe(
 
 @dataclass
 class _Work:
-    """What a stripe's leader keeps between its home's requests."""
+    """What a stripe's writer keeps between its home's requests."""
 
     patience: Patience = field(default_factory=Patience)
     copying: dict[str, asyncio.Task[Cutover | KestrelError]] = field(default_factory=dict)
     """The last few parts that were answered early, by their first file."""
+    through: int = 0
+    """The home's position up to which this node has written parts."""
+    least_lag_ms: float = math.inf
+    """The least by which steps have trailed the log, since the last part that this node did as the leader."""
 
 
 def install(node: Host) -> None:
@@ -182,13 +216,32 @@ def giving_way_if_stuck(*stripes: StripeShard) -> Iterator[None]:
             timer.cancel()
 
 
+def _writing(node: Host, number: int, for_writer: bool) -> StripeShard:
+    stripe = node.replication.partitions.get(number)
+    if for_writer and isinstance(stripe, StripeShard) and not stripe.leading and go_on_keeping(node, stripe):
+        return stripe
+    return node.replication.leading_stripe(number)
+
+
+async def _keep_up(node: Host, stripe: StripeShard, work: _Work, request: RunPart) -> None:
+    """A former leader may be too slow for the work, and hears of commits a moment after the home."""
+    lag_ms, deadline = stripe.timeline.time - request.step.through_time, node.now().monotonic + SILENT_S
+    work.least_lag_ms = lag_ms if stripe.leading else min(lag_ms, work.least_lag_ms)
+    if not stripe.leading and (work.through < request.step.after or lag_ms > work.least_lag_ms + 1000 * BEHIND_S):
+        raise NotLeader(f"{node.name} has fallen behind with the parts of log {stripe.number}")
+    while not stripe.leading and stripe.state.position < request.through and node.now().monotonic < deadline:
+        await asyncio.sleep(_CATCH_UP_EVERY_S)
+
+
 async def _answer_part(node: Host, work: WeakKeyDictionary[StripeShard, _Work], request: RunPart) -> PartDone:
     """Every step waits for it, so a leader whose parts keep failing, or never end, gives way."""
-    stripe = node.replication.leading_stripe(request.step.partition)
+    stripe = _writing(node, request.step.partition, request.for_writer)
     failing_since, began, done = stripe.failing_since, node.now().monotonic, PartDone()
+    own = work.setdefault(stripe, _Work())
+    if request.written not in own.copying:
+        await _keep_up(node, stripe, own, request)
     try:
         with giving_way_if_stuck(stripe):
-            own = work.setdefault(stripe, _Work())
             done = await _run_part(LocalArchiver(node, stripe, own.patience), own, request)
         return done
     finally:
@@ -208,9 +261,10 @@ async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> P
             raise outcome
         return PartDone(outcome)
     async with stripe.stepping:
-        state, through = stripe.state, step.stretches[-1].through if step.stretches else request.after
+        state, through = stripe.state, request.through
         lacks_some = request.after < state.timeline.archived or state.timeline.has_lost(through)
-        if not stripe.leading or through > state.position or (lacks_some and not step.may_lack_events):
+        may_write = _writing(archiver.node, stripe.number, request.for_writer) is stripe
+        if not may_write or through > state.position or (lacks_some and not step.may_lack_events):
             raise Unavailable(f"{stripe.node.name} does not hold that part of log {stripe.number}")
         entries = stripe.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
         try:
@@ -219,6 +273,7 @@ async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> P
             return PartDone(older_minutes=error.minutes)
         except REPORTED as error:
             return PartDone(failure=Failure.of(error))
+        work.through = max(work.through, step.through)
     if not (request.answers_early and cutover.files):
         return PartDone(await archiver.copy_part(cutover))
     work.copying = dict([*work.copying.items()][-STEPS_AT_ONCE:])
@@ -234,7 +289,7 @@ async def _copy_part(archiver: LocalArchiver, cutover: Cutover) -> Cutover | Kes
 
 
 async def _seal(node: Host, request: SealPart) -> PartSealed:
-    stripe = node.replication.leading_stripe(request.sealing.partition)
+    stripe = _writing(node, request.sealing.partition, request.for_writer)
     return PartSealed(await LocalArchiver(node, stripe).seal(request.sealing))
 
 

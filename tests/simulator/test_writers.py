@@ -1,0 +1,126 @@
+"""A busy stripe's parts stay with the node that has its fold, while that keeps up. Then they follow the leader."""
+
+import asyncio
+import contextlib
+import itertools
+from unittest.mock import patch
+
+import pytest
+
+from kestrel.log.route import Plan
+from kestrel.slowpath import step, writers
+from tests.simulator import process
+from tests.simulator.process import Background
+from tests.simulator.run import simulate
+from tests.simulator.test_named_failures import SEED
+from tests.simulator.test_stripes import SpreadScene
+
+
+@pytest.fixture
+def small_steps(monkeypatch):
+    async def leave_files_in_place(node, partition):
+        await asyncio.Future()
+
+    monkeypatch.setattr("tests.simulator.run.keep", leave_files_in_place)
+    monkeypatch.setattr(writers, "LEAST_ROWS", 1)
+    monkeypatch.setattr("kestrel.fastpath.state.STEP_EVENTS", 8)
+
+
+class Busy(SpreadScene):
+    """Two stripes get new ids all the time, and old ones again. It watches the first stripe's jobs."""
+
+    def __init__(self, world):
+        super().__init__(world)
+        self.jobs, self.delays_s, self.ids = [], {}, set()
+
+    @contextlib.asynccontextmanager
+    async def running(self):
+        async def run(workers, lane, function, *arguments):
+            if function in (step.run_step, step.seal_ids) and arguments[0].partition == self.stripe:
+                await asyncio.sleep(self.delays_s.get(workers.process.name, 0))
+                self.jobs.append((workers.process.name, function))
+            return await real(workers, lane, function, *arguments)
+
+        async def send():
+            for number in itertools.count(0, 8):
+                if sending.is_set():
+                    return
+                await self.send(*(ids := [str(each) for each in (*range(number, number + 8), number // 2)]))
+                self.ids.update(ids)
+                await asyncio.sleep(0.5)
+
+        await self.spread(2)
+        real, sending, self.stripe = Background.run, asyncio.Event(), self.timeline.spread.stripes[0].number
+        with patch.object(Background, "run", run):
+            sender = asyncio.create_task(send())
+            await asyncio.sleep(3)
+            yield
+            sending.set()
+            await sender
+            await self.until(self.closes_at + 1000)
+            await self.leader.partitions[self.number].archive_all_written()
+        assert (await self.window())[2] == len(self.ids) and not self.leader.partitions[self.number].state.differences
+
+    @property
+    def stripes_leader(self):
+        return self.world.routes[self.stripe].leader
+
+    async def hand_over(self):
+        old, *others = sorted(self.world.plans[self.stripe].nodes, key=lambda name: name != self.stripes_leader)
+        self.world.plans[self.stripe] = Plan(self.stripe, (*others, old))
+        self.world.announce()
+        async with asyncio.timeout(10):
+            while self.stripes_leader != others[0]:
+                await asyncio.sleep(0.05)
+        return old
+
+    async def writers_during(self, seconds):
+        self.jobs.clear()
+        await asyncio.sleep(seconds)
+        return {name for name, _ in self.jobs}
+
+
+def test_handovers_need_no_new_fold_and_the_writer_seals(small_steps):
+    async def story(world):
+        async with (scene := Busy(world)).running():
+            with patch.object(step, "restore_fold", wraps=step.restore_fold) as restore:
+                writer = await scene.hand_over()
+                assert await scene.writers_during(3) == {writer}
+                await scene.hand_over()
+                assert await scene.writers_during(3) == {writer}
+            assert not restore.called
+            async with asyncio.timeout(120):
+                while (writer, step.seal_ids) not in scene.jobs:
+                    await asyncio.sleep(0.1)
+            await asyncio.sleep(2)
+            assert await scene.writers_during(3) == {scene.stripes_leader} != {writer}
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("part_s", [4, 1000])
+def test_the_leader_takes_over_from_a_writer_that_is_slow_or_hangs(part_s, small_steps, monkeypatch):
+    async def call(network, node, request, reply_type, timeout, bulk=False):
+        """With the real time-out. The simulator's own ends after 5 s."""
+        return await process.call(network.world, network.process.name, node, request, timeout)
+
+    async def story(world):
+        async with (scene := Busy(world)).running():
+            scene.delays_s[await scene.hand_over()] = part_s
+            await asyncio.sleep(3 * writers.BEHIND_S)
+            assert await scene.writers_during(3) == {scene.stripes_leader}
+
+    monkeypatch.setattr(process.Network, "call", call)
+    simulate(SEED, story)
+
+
+def test_a_frozen_writer_is_not_waited_for(small_steps):
+    async def story(world):
+        async with (scene := Busy(world)).running():
+            await scene.hand_over()
+            (writer := world.processes[scene.jobs[-1][0]]).paused = True
+            await asyncio.sleep(2 * writers.SILENT_S)
+            assert await scene.writers_during(writers.SILENT_S) == {scene.stripes_leader}
+            writer.crash()
+
+    simulate(SEED, story)
