@@ -73,6 +73,12 @@ def test_a_backlog_takes_about_as_long_as_writing_it(stripes):
     assert seconds_to_catch_up(stripes, 15) < 0.75 * seconds_to_catch_up(stripes, 15, at_once=1)
 
 
+def test_each_of_many_stripes_gets_full_steps_from_a_backlog():
+    with counted() as behind:
+        seconds_to_catch_up(6, 4)
+    assert 4 <= behind.total() <= 8
+
+
 def test_steps_after_a_failed_copy_are_dropped_and_run_again_without_a_new_fold():
     async def story(world):
         scene, spread, failed = SpreadScene(world), Background.spread_or_delete, []

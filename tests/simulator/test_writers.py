@@ -121,6 +121,6 @@ def test_a_frozen_writer_is_not_waited_for(small_steps):
             (writer := world.processes[scene.jobs[-1][0]]).paused = True
             await asyncio.sleep(2 * writers.SILENT_S)
             assert await scene.writers_during(writers.SILENT_S) == {scene.stripes_leader}
-            writer.crash()
+            world.loop.resume(writer)
 
     simulate(SEED, story)

@@ -276,9 +276,17 @@ class State:
         """How many full steps of one log the unarchived events would fill."""
         return self._steps_until(self._marks[-1])
 
-    def _steps_until(self, mark: Mark, start: Mark | None = None) -> float:
+    def _steps_until(self, mark: Mark, start: Mark | None = None, logs: float = 1) -> float:
+        """The bytes are those of the largest part, but the events are those of all."""
         start = start or self._marks[0]
-        return max((mark.bytes - start.bytes) / STEP_BYTES, (mark.events - start.events) / STEP_EVENTS)
+        return max((mark.bytes - start.bytes) / STEP_BYTES, (mark.events - start.events) / STEP_EVENTS / logs)
+
+    def _longest_step(self, start: Mark, scale: float) -> int:
+        """The index of the mark where it ends. However many stripes there are, each may get a full step's events."""
+        size = partial(
+            self._steps_until, start=start, logs=max(1, len(self.timeline.spread.archiving.stripes) / SPREAD_STEPS)
+        )
+        return bisect_right(self._marks, scale * self.steps_at_once, key=size) - 1
 
     @property
     def steps_at_once(self) -> int:
@@ -635,7 +643,7 @@ class State:
         timeline, marks = self.timeline, self._marks
         if len(marks) == 1:
             return None
-        through = marks[max(1, bisect_right(marks, scale * self.steps_at_once, key=self._steps_until) - 1)]
+        through = marks[max(1, self._longest_step(marks[0], scale))]
         through = min(through, self.mark_at(timeline.spread.archiving.until))
         if timeline.closings and timeline.closings[0].through <= through.position:
             closing = timeline.closings[0]
@@ -652,10 +660,9 @@ class State:
     def step_after(self, position: int, scale: float) -> Bounds | None:
         """The step to follow one that ends there, if the log has a full one before the next closing or resize."""
         timeline, marks, start = self.timeline, self._marks, self.mark_at(position)
-        size = partial(self._steps_until, start=start)
         limit = self.mark_at(min([timeline.spread.archiving.until, *(each.through for each in timeline.closings[:1])]))
-        through = min(limit, marks[bisect_right(marks, scale * self.steps_at_once, key=size) - 1])
-        is_due = size(limit) > scale and through > start
+        through = min(limit, marks[self._longest_step(start, scale)])
+        is_due = self._steps_until(limit, start) > scale and through > start
         return Bounds(position, through.position, through.time, timeline.exact_until) if is_due else None
 
     def _step_interval(self, scale: float) -> int:
