@@ -80,9 +80,13 @@ class Busy(SpreadScene):
         return {name for name, _ in self.jobs}
 
 
-def test_handovers_need_no_new_fold_and_the_writer_seals(small_steps):
+@pytest.mark.parametrize("inherits", [False, True])
+def test_handovers_need_no_new_fold_and_the_writer_seals(inherits, small_steps):
     async def story(world):
-        async with (scene := Busy(world)).running():
+        scene = Busy(world)
+        if inherits:
+            await scene.send("0")
+        async with scene.running():
             with patch.object(step, "restore_fold", wraps=step.restore_fold) as restore:
                 writer = await scene.hand_over()
                 assert await scene.writers_during(3) == {writer}
@@ -93,7 +97,8 @@ def test_handovers_need_no_new_fold_and_the_writer_seals(small_steps):
                 while (writer, step.seal_ids) not in scene.jobs:
                     await asyncio.sleep(0.1)
             await asyncio.sleep(2)
-            assert await scene.writers_during(3) == {scene.stripes_leader} != {writer}
+            assert scene.stripes_leader != writer
+            assert await scene.writers_during(3) == {writer if inherits else scene.stripes_leader}
 
     simulate(SEED, story)
 

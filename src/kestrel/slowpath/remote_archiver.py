@@ -29,7 +29,7 @@ from kestrel.slowpath.keeping import go_on_keeping
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import STEPS_AT_ONCE, NeedsOlderFiles, Sealing, Step
 from kestrel.slowpath.unpublished import Unpublished, route_of
-from kestrel.slowpath.writers import BEHIND_S, SILENT_S, ask_writer, writer_of
+from kestrel.slowpath.writers import BEHIND_S, SILENT_S, ask_writer, naming_writer, writer_of
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, Rewrite
@@ -141,7 +141,7 @@ class RemoteArchiver:
         rewrite = await self._call(Compact(self.stripe, job, held_bytes), Rewrite, timeout_s)
         unpublished.add(rewrite.added, route)
         added = await self._call(CopyMerged(self.stripe, rewrite.added), tuple[FileRef, ...], timeout_s)
-        return replace(rewrite, added=added)
+        return replace(rewrite, added=naming_writer(added, job.files))
 
     async def _run(self, request: RunPart, writer: str) -> Cutover:
         done = await self._ask(writer, replace(request, for_writer=True), PartDone)

@@ -1,24 +1,27 @@
 """A busy stripe's archiving stays with its *writer*, the node that has its slow path's fold, when the lead moves on.
 
-A new fold takes seconds, in which no step of the partition ends. After the next closing it takes little, and the
-leader becomes the writer. See `journal/steps-that-stay.md`.
+A new fold takes seconds, in which no step of the partition ends. The leader becomes the writer once a new fold
+is quick, as it usually is just after a closing. See `journal/steps-that-stay.md`.
 """
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.cluster.leaders import DOUBT_AFTER_S, AskRoute, KnownRoute
 from kestrel.errors import KestrelError
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.step import Step
+from kestrel.timeline.files import FileRef
 
 T = TypeVar("T")
 
 LEAST_ROWS = 500_000
-"""With fewer records since the last run, a new fold is quick."""
+"""A new fold that has fewer records to read is quick. It reads those since the last run, and those of earlier eras."""
 BEHIND_S = 10.0
 """A former leader gives up once archiving has fallen this much further behind, or when one job takes this long."""
 SILENT_S = 2.0
@@ -27,12 +30,22 @@ SILENT_S = 2.0
 def writer_of(step: Step) -> str:
     """The node that wrote the share's latest archive, or "" if the leader may as well begin a new fold.
 
-    It is only a hint: a step's files name their writer as their first holder, until they are moved.
+    It is only a hint: files name it as their first holder, until they are moved.
     """
-    share, sealed = step.lineage.share, step.runs[-1].file.last if step.runs else step.lineage.opened
-    own = [file for file in step.files if file.kind == "archive" and file.share == share and file.last > sealed]
-    latest = max((file for file in own if file.holders and not file.level), key=lambda file: file.last, default=None)
-    return latest.holders[0] if latest and sum(file.rows for file in own) >= LEAST_ROWS else ""
+    lineage, recent = step.lineage, step.settings.dedup_start(step.closed_until)
+    archives = [file for file in step.files if file.kind == "archive" and file.end > recent]
+    sealed = step.runs[-1].file.last if step.runs else 0
+    to_read = sum(file.rows for file in archives if not lineage.opened < file.last <= sealed)
+    own = [file for file in archives if file.last > lineage.opened and file.holders]
+    return max(own, key=lambda file: file.last).holders[0] if own and to_read >= LEAST_ROWS else ""
+
+
+def naming_writer(merged: Iterable[FileRef], inputs: Iterable[FileRef]) -> tuple[FileRef, ...]:
+    """Merged files take the hint over from the latest of their inputs."""
+    writer = max(inputs, key=lambda file: file.last).holders[:1]
+    return tuple(
+        replace(file, holders=tuple(sorted(file.holders, key=lambda name: name not in writer))) for file in merged
+    )
 
 
 async def ask_writer(
