@@ -1,4 +1,4 @@
-"""A busy stripe's parts stay with the node that has its fold, while that keeps up. Then they follow the leader."""
+"""A busy stripe's parts stay with the node that has its fold, while that keeps up."""
 
 import asyncio
 import contextlib
@@ -80,13 +80,9 @@ class Busy(SpreadScene):
         return {name for name, _ in self.jobs}
 
 
-@pytest.mark.parametrize("inherits", [False, True])
-def test_handovers_need_no_new_fold_and_the_writer_seals(inherits, small_steps):
+def test_handovers_need_no_new_fold_and_the_writer_seals(small_steps):
     async def story(world):
-        scene = Busy(world)
-        if inherits:
-            await scene.send("0")
-        async with scene.running():
+        async with (scene := Busy(world)).running():
             with patch.object(step, "restore_fold", wraps=step.restore_fold) as restore:
                 writer = await scene.hand_over()
                 assert await scene.writers_during(3) == {writer}
@@ -97,8 +93,7 @@ def test_handovers_need_no_new_fold_and_the_writer_seals(inherits, small_steps):
                 while (writer, step.seal_ids) not in scene.jobs:
                     await asyncio.sleep(0.1)
             await asyncio.sleep(2)
-            assert scene.stripes_leader != writer
-            assert await scene.writers_during(3) == {writer if inherits else scene.stripes_leader}
+            assert await scene.writers_during(3) == {writer} != {scene.stripes_leader}
 
     simulate(SEED, story)
 
@@ -116,6 +111,17 @@ def test_the_leader_takes_over_from_a_writer_that_is_slow_or_hangs(part_s, small
             assert await scene.writers_during(3) == {scene.stripes_leader}
 
     monkeypatch.setattr(process.Network, "call", call)
+    simulate(SEED, story)
+
+
+def test_a_writer_is_not_blamed_for_anothers_delay(small_steps):
+    async def story(world):
+        async with (scene := Busy(world)).running():
+            writer = await scene.hand_over()
+            async with scene.leader.partitions[scene.number].stepping:
+                await asyncio.sleep(2 * writers.BEHIND_S)
+            assert await scene.writers_during(5) == {writer}
+
     simulate(SEED, story)
 
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import math
 from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -194,9 +193,15 @@ class _Work:
     copying: dict[str, asyncio.Task[Cutover | KestrelError]] = field(default_factory=dict)
     """The last few parts that were answered early, by their first file."""
     through: int = 0
-    """The home's position up to which this node has written parts."""
-    least_lag_ms: float = math.inf
-    """The least by which steps have trailed the log, since the last part that this node did as the leader."""
+    through_time: int = 0
+    """The home's position and log time up to which this node has written parts."""
+    behind_s: float = 0.0
+    """How much longer its parts have lately taken than their events took to arrive. It is 0 while the node leads."""
+
+    def note_written(self, step: Step, took_s: float, leads: bool) -> None:
+        spanned_s = max(0, step.through_time - self.through_time) / 1000
+        self.behind_s = 0.0 if leads else max(0.0, self.behind_s + took_s - spanned_s)
+        self.through, self.through_time = max(self.through, step.through), max(self.through_time, step.through_time)
 
 
 def install(node: Host) -> None:
@@ -225,10 +230,9 @@ def _writing(node: Host, number: int, for_writer: bool) -> StripeShard:
 
 async def _keep_up(node: Host, stripe: StripeShard, work: _Work, request: RunPart) -> None:
     """A former leader may be too slow for the work, and hears of commits a moment after the home."""
-    lag_ms, deadline = stripe.timeline.time - request.step.through_time, node.now().monotonic + SILENT_S
-    work.least_lag_ms = lag_ms if stripe.leading else min(lag_ms, work.least_lag_ms)
-    if not stripe.leading and (work.through < request.step.after or lag_ms > work.least_lag_ms + 1000 * BEHIND_S):
+    if not stripe.leading and (work.through < request.step.after or work.behind_s > BEHIND_S):
         raise NotLeader(f"{node.name} has fallen behind with the parts of log {stripe.number}")
+    deadline = node.now().monotonic + SILENT_S
     while not stripe.leading and stripe.state.position < request.through and node.now().monotonic < deadline:
         await asyncio.sleep(_CATCH_UP_EVERY_S)
 
@@ -266,6 +270,7 @@ async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> P
         may_write = _writing(archiver.node, stripe.number, request.for_writer) is stripe
         if not may_write or through > state.position or (lacks_some and not step.may_lack_events):
             raise Unavailable(f"{stripe.node.name} does not hold that part of log {stripe.number}")
+        began = archiver.node.now().monotonic
         entries = stripe.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
         try:
             cutover = await archiver.write_part(replace(step, entries=entries))
@@ -273,7 +278,7 @@ async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> P
             return PartDone(older_minutes=error.minutes)
         except REPORTED as error:
             return PartDone(failure=Failure.of(error))
-        work.through = max(work.through, step.through)
+        work.note_written(step, archiver.node.now().monotonic - began, stripe.leading)
     if not (request.answers_early and cutover.files):
         return PartDone(await archiver.copy_part(cutover))
     work.copying = dict([*work.copying.items()][-STEPS_AT_ONCE:])

@@ -1,7 +1,7 @@
 """A busy stripe's archiving stays with its *writer*, the node that has its slow path's fold, when the lead moves on.
 
-A new fold takes seconds, in which no step of the partition ends. The leader becomes the writer once a new fold
-is quick, as it usually is just after a closing. See `journal/steps-that-stay.md`.
+A new fold takes seconds, in which no step of the partition ends. So the leader takes over only from a writer
+that fails or is too slow. See `journal/steps-that-stay.md`.
 """
 
 import asyncio
@@ -20,10 +20,10 @@ from kestrel.timeline.files import FileRef
 
 T = TypeVar("T")
 
-LEAST_ROWS = 500_000
-"""A new fold that has fewer records to read is quick. It reads those since the last run, and those of earlier eras."""
+LEAST_ROWS = 2_000_000
+"""With fewer records within the dedup window, a new fold is quick."""
 BEHIND_S = 10.0
-"""A former leader gives up once archiving has fallen this much further behind, or when one job takes this long."""
+"""A former leader is left once it has set archiving back by this much, or when one job takes this long."""
 SILENT_S = 2.0
 
 
@@ -32,12 +32,11 @@ def writer_of(step: Step) -> str:
 
     It is only a hint: files name it as their first holder, until they are moved.
     """
-    lineage, recent = step.lineage, step.settings.dedup_start(step.closed_until)
-    archives = [file for file in step.files if file.kind == "archive" and file.end > recent]
-    sealed = step.runs[-1].file.last if step.runs else 0
-    to_read = sum(file.rows for file in archives if not lineage.opened < file.last <= sealed)
-    own = [file for file in archives if file.last > lineage.opened and file.holders]
-    return max(own, key=lambda file: file.last).holders[0] if own and to_read >= LEAST_ROWS else ""
+    since = step.settings.dedup_start(step.closed_until)
+    recent = [file for file in step.files if file.kind == "archive" and file.end > since]
+    own = [file for file in recent if file.last > step.lineage.opened and file.holders]
+    is_busy = sum(file.rows for file in recent) >= LEAST_ROWS
+    return max(own, key=lambda file: file.last).holders[0] if own and is_busy else ""
 
 
 def naming_writer(merged: Iterable[FileRef], inputs: Iterable[FileRef]) -> tuple[FileRef, ...]:
