@@ -65,6 +65,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 
 - [The slow path is the archiver](slow-path-is-the-archiver.md)
 - [Steps that overlap](steps-that-overlap.md)
+- [Steps that stay on their node](steps-that-stay.md)
 - [Even disks](even-disks.md)
 - [Imports in linear time](linear-imports.md)
 - [The archive's layout](archive-layout.md)

@@ -1,4 +1,4 @@
-"""A leader that has handed over often leads again within seconds. Until then, its worker keeps the log's fold.
+"""A leader that has handed over may stay the writer, or lead again within seconds. So its worker keeps the fold.
 
 A new fold would read up to a minute of the archive, while the steps of all the partition's shards wait.
 """
