@@ -67,7 +67,9 @@ Each column is one run on the same machines, at 3 million events/s. In the first
 
 The last row favours the third run, and the three changes were not timed apart there.
 
-- **Staying, by itself.** On one machine, six stripes took 360,000 events/s while nodes were slowed in turn, with smaller steps. New or refreshed folds fell from 22 to 7, and former leaders wrote 436 of 1,489 parts. Neither run fell behind, since folds are small there.
+**The same code did badly at 2.5 million:** 2.33 million saved, no score, 0.4% refused, and 11 s from closed to exact. Steps paused for 46 s once. Most stripes moved to their leaders just after a closing, and the home's leader changed three times in the next 8 s.
+
+- **Staying, by itself.** On one machine, six stripes took 360,000 events/s while nodes were slowed in turn, with smaller steps. New or refreshed folds fell from 22 to 7, and former leaders wrote 436 of 1,489 parts. That was the first form. The chosen one built 4, and every count was right. No run fell behind, since folds are small there.
 - **Larger steps, by themselves.** In stretches with a backlog and no new fold, the traces show 1.9 to 2.6 million events/s archived before, and 3.4 million with them. The home's 1 s wait for blocks is paid less often. In the simulator, where a step has no fixed cost, six stripes took 6.3 s for a short backlog in place of 5.8.
 - **The timer** was seen to cost one new fold in the first run.
 
@@ -83,5 +85,5 @@ The last row favours the third run, and the three changes were not timed apart t
 - **At 3 million, loops and cores are now the limit.** A full loop or no free core caused 75% of the long tail.
 - **A closing stops steps for up to 8 s:** 4.1 s for its step and counts, and 3.7 s for the runs. Each waits for the slowest stripe.
 - **Late events are dear.** Senders with a backlog make many. A part of 250,000 events took 0.2 s with none, 0.7 s with 4% and 1.4 s with all late, on one core. False hits of the filters make each step read most of the closed minute's ids.
-- **A writer that dies still costs one or two new folds,** and a new leader of the home repeats up to four steps.
+- **A writer that dies still costs one or two new folds,** and a new leader of the home repeats up to four steps. Stripes still do the parts that its predecessor asked for, so one part was written four times. Larger steps make that dearer.
 - **A writer may stay on a slow machine,** where its part of a closing takes longer. The coordinator does not know where writers are.
