@@ -8,6 +8,7 @@ import contextlib
 from unittest.mock import patch
 
 from kestrel.partition.shard import Shard
+from kestrel.slowpath.archiver import LocalArchiver
 from kestrel.timeline.records import Cutover
 from tests.simulator.checking import Broken
 from tests.simulator.process import Background
@@ -28,11 +29,17 @@ class Copies:
 @contextlib.contextmanager
 def checked(world):
     spread, swap_route, propose = Background.spread_or_delete, world.swap_route, Shard.propose
-    unpublished = {}
+    copy_part, unpublished, writing = LocalArchiver.copy_part, {}, {}
+
+    async def copying(archiver, cutover):
+        """A part's log can't be told from its nodes, since a writer puts itself first."""
+        writing.update({file.name: [archiver.shard.number] for file in cutover.files})
+        return await copy_part(archiver, cutover)
 
     async def spreading(background, files, nodes, *rest):
         logs = [log for log, each in background.process.partitions.items() if each.replica.route.nodes == tuple(nodes)]
-        unpublished.update({file.name: Copies(world, logs, nodes) for file in files if file.kind == "archive"})
+        for name in (file.name for file in files if file.kind == "archive"):
+            unpublished[name] = Copies(world, writing.pop(name, logs), nodes)
         return await spread(background, files, nodes, *rest)
 
     def swapping(old, new):
@@ -49,6 +56,7 @@ def checked(world):
         return took_effect
 
     with (
+        patch.object(LocalArchiver, "copy_part", copying),
         patch.object(Background, "spread_or_delete", spreading),
         patch.object(world, "swap_route", swapping),
         patch.object(Shard, "propose", proposing),

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -130,8 +131,11 @@ class RemoteArchiver:
         return cutover
 
     async def seal(self, sealing: Sealing) -> RunRef | None:
+        """The leader can't stand in for a writer, since its fold may be that of an attempt which lacked a file."""
+        if not self.writer:
+            return (await self._call(SealPart(sealing), PartSealed)).run
         sealed = await self._ask(self.writer, SealPart(sealing, for_writer=True), PartSealed)
-        return (sealed or await self._call(SealPart(sealing), PartSealed)).run
+        return sealed.run if sealed else None
 
     async def merge(self, job: Job, held_bytes: int, unpublished: Unpublished) -> Rewrite:
         """The home learns the files' names before they are copied, so that it tells no holder that they are garbage."""
@@ -197,6 +201,11 @@ class _Work:
     """The home's position and log time up to which this node has written parts."""
     behind_s: float = 0.0
     """How much longer its parts have lately taken than their events took to arrive. It is 0 while the node leads."""
+    repeating_since: float = math.inf
+    """Since then it has been asked only for parts that it had written before. Its files may be why their step fails."""
+
+    def note_asked(self, step: Step, now: float) -> None:
+        self.repeating_since = min(self.repeating_since, now) if step.after < self.through else math.inf
 
     def note_written(self, step: Step, took_s: float, leads: bool) -> None:
         spanned_s = max(0, step.through_time - self.through_time) / 1000
@@ -230,9 +239,11 @@ def _writing(node: Host, number: int, for_writer: bool) -> StripeShard:
 
 async def _keep_up(node: Host, stripe: StripeShard, work: _Work, request: RunPart) -> None:
     """A former leader may be too slow for the work, and hears of commits a moment after the home."""
-    if not stripe.leading and (work.through < request.step.after or work.behind_s > BEHIND_S):
+    work.note_asked(request.step, now := node.now().monotonic)
+    behind_s = max(work.behind_s, now - work.repeating_since)
+    if not stripe.leading and (work.through < request.step.after or behind_s > BEHIND_S):
         raise NotLeader(f"{node.name} has fallen behind with the parts of log {stripe.number}")
-    deadline = node.now().monotonic + SILENT_S
+    deadline = now + SILENT_S
     while not stripe.leading and stripe.state.position < request.through and node.now().monotonic < deadline:
         await asyncio.sleep(_CATCH_UP_EVERY_S)
 
@@ -252,9 +263,9 @@ async def _answer_part(node: Host, work: WeakKeyDictionary[StripeShard, _Work], 
         if done.cutover:
             if not (request.answers_early and done.cutover.files):  # Otherwise its copies may yet fail.
                 failing_since.parts = None
-        elif not done.older_minutes:
+        elif stripe.leading and not done.older_minutes:
             failing_since.parts = failing_since.parts or began
-            if stripe.leading and node.now().monotonic > failing_since.parts + FAILING_S:
+            if node.now().monotonic > failing_since.parts + FAILING_S:
                 stripe.shun()
 
 
