@@ -79,6 +79,25 @@ def test_each_of_many_stripes_gets_full_steps_from_a_backlog():
     assert 4 <= behind.total() <= 8
 
 
+def test_no_part_has_over_three_full_steps_if_one_stripe_got_all_events(monkeypatch):
+    async def story(world):
+        scene = SpreadScene(world)
+        keep_the_window_open(world)
+        await scene.spread(6)
+        home = scene.leader.partitions[scene.number]
+        async with home.stepping:
+            for _ in range(0, 6 * STEP_EVENTS, BATCH):
+                await scene.send(*["same"] * BATCH)
+                await scene.window()
+        with patch.object(step, "_fold_log", wraps=step._fold_log) as folding:
+            await home.archive_all_written()
+        parts = [sum(each.events for each in call.args[0].stretches) for call in folding.call_args_list]
+        assert max(parts) == 3 * STEP_EVENTS
+
+    monkeypatch.setattr("kestrel.fastpath.state.STEP_EVENTS", STEP_EVENTS)
+    simulate(SEED, story)
+
+
 def test_steps_after_a_failed_copy_are_dropped_and_run_again_without_a_new_fold():
     async def story(world):
         scene, spread, failed = SpreadScene(world), Background.spread_or_delete, []

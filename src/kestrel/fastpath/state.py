@@ -88,6 +88,8 @@ class Mark(NamedTuple):
     time: int
     bytes: int
     events: int
+    beside: int = 0
+    """Those of the events that went to another stripe than their round's fullest."""
 
 
 class _Late(NamedTuple):
@@ -277,9 +279,11 @@ class State:
         return self._steps_until(self._marks[-1])
 
     def _steps_until(self, mark: Mark, start: Mark | None = None, logs: float = 1) -> float:
-        """The bytes are those of the largest part, but the events are those of all."""
+        """The bytes are those of the largest part. The events are divided by `logs`, unless one part may have more."""
         start = start or self._marks[0]
-        return max((mark.bytes - start.bytes) / STEP_BYTES, (mark.events - start.events) / STEP_EVENTS / logs)
+        events = mark.events - start.events
+        most = max(events / logs, events - (mark.beside - start.beside))
+        return max((mark.bytes - start.bytes) / STEP_BYTES, most / STEP_EVENTS)
 
     def _longest_step(self, start: Mark, scale: float) -> int:
         """The index of the mark where it ends. However many stripes there are, each may get a full step's events."""
@@ -400,7 +404,8 @@ class State:
             self._go_on_comparing()
         for entry in entries:
             size, events = (unpacked_size(entry.payload), entry.count) if entry.events else (0, 0)
-            marks.append(Mark(entry.last, entry.time, marks[-1].bytes + size, marks[-1].events + events))
+            last = marks[-1]
+            marks.append(Mark(entry.last, entry.time, last.bytes + size, last.events + events, last.beside))
             if not entry.events:
                 record = self._apply_record(entry) if entry.last > timeline.position else None
                 if entry.count > 1:
@@ -424,7 +429,8 @@ class State:
         low, high = (bisect_left(rounds, at, key=lambda each: each.position) for at in (entry.position, entry.last + 1))
         if own := rounds[low:high]:
             size, events = sum(each.size for each in own), sum(each.events for each in own)
-            self._marks[-1] = mark._replace(bytes=mark.bytes + size, events=mark.events + events)
+            beside = mark.beside + events - sum(max(count for _, count in each.stretches) for each in own)
+            self._marks[-1] = mark._replace(bytes=mark.bytes + size, events=mark.events + events, beside=beside)
             late = sum(each.late for each in own)  # A round tells only how many they are.
             self._note_late(entry, late, size * late // max(1, events))
 
