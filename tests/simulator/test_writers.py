@@ -14,6 +14,7 @@ from kestrel.slowpath import remote_archiver, step, striped_counting, writers
 from kestrel.slowpath.archiver import LocalArchiver
 from kestrel.storage.store import Unfetchable
 from tests.simulator import process
+from tests.simulator.handing_over import handing_over
 from tests.simulator.process import Background
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED
@@ -204,63 +205,5 @@ def test_a_failure_as_a_former_leader_does_not_count_against_a_later_term(small_
     simulate(SEED, story)
 
 
-def test_the_leader_takes_over_from_a_writer_whose_files_it_cannot_fetch_for_a_closing(small_steps):
-    async def story(world):
-        def count(store, job):
-            if lacking := tuple(file.name for file in job.files if file.share[0] == 0 and file.holders == (writer,)):
-                raise Unfetchable(f"{writer} can't be reached", lacking)
-            return real(store, job)
-
-        async with (scene := Busy(world)).running():
-            writer, real = await scene.hand_over(), striped_counting.count_shares
-            with patch.object(striped_counting, "count_shares", count):
-                while not scene.timeline.closings:
-                    await asyncio.sleep(0.1)
-                assert scene.jobs[-1][0] == writer
-                await asyncio.sleep(1.5 * writers.BEHIND_S)
-                assert not scene.timeline.closings
-
-    simulate(SEED, story)
-
-
-def test_only_the_node_that_did_the_part_is_asked_to_seal(small_steps):
-    """Another may have a fold from an attempt that lacked a file, and its run would lack those ids."""
-
-    async def story(world):
-        async def seal(archiver, sealing):
-            if sealing.partition == scene.stripe:
-                asked.append(archiver.node.name)
-                raise Unavailable("the step process ended")
-
-        async with (scene := Busy(world)).running():
-            writer, asked = await scene.hand_over(), []
-            with patch.object(LocalArchiver, "seal", seal):
-                async with asyncio.timeout(120):
-                    while not asked:
-                        await asyncio.sleep(0.1)
-                await asyncio.sleep(2)
-            assert asked == [writer]
-
-    simulate(SEED, story)
-
-
-def test_a_failure_as_a_former_leader_does_not_count_against_a_later_term(small_steps):
-    async def story(world):
-        async def write_part(archiver, job):
-            if job.partition == scene.stripe and archiver.node.name == writer and failures:
-                raise failures.pop()
-            return await real(archiver, job)
-
-        async with (scene := Busy(world)).running():
-            writer, real, failures = await scene.hand_over(), LocalArchiver.write_part, [Unavailable("once")]
-            with patch.object(LocalArchiver, "write_part", write_part):
-                await asyncio.sleep(5)
-                assert not failures
-                while scene.stripes_leader != writer:
-                    await scene.hand_over()
-                failures += [Unavailable("twice"), Unavailable("again")]
-                await asyncio.sleep(5)
-            assert not failures and scene.stripes_leader == writer
-
-    with patch.object(remote_archiver, "FAILING_S", 4):
-        simulate(SEED, story)
+def test_the_promises_hold_while_former_leaders_write():
+    assert handing_over(2)["former"]
