@@ -43,11 +43,11 @@ Four steps held only 5 s of events, so the other stripes soon waited too.
 A part reads only committed entries, so any replica can write it. The home asks the *writer* directly, and the leader only if that fails.
 
 - **The home remembers nothing.** The share's latest archive names its writer as its first holder, so a new leader of the home finds it too. A former leader accepts only if it has written all parts so far, and knows of no loss since it led.
-- **The leader takes over** at any error, after 2 s of silence, or when a job takes 10 s. It also does once the writer's parts have taken 10 s longer than their events took to arrive.
+- **The leader takes over** at any error, after 2 s of silence, or when a job takes 10 s. It also does once the writer's parts have taken 10 s longer than their events took to arrive, or it has had to repeat parts for 10 s.
 - **A seal goes to the node that did the published part,** since only its fold is known to match.
 - **Quiet stripes follow their leader,** as before. With under 2 million records in the dedup window, a new fold takes well under a second.
 
-**Steps also grew.** A step's bytes were limited for its largest part, but its events for all parts together: 2.25 million, however many stripes there were. Now each stripe may get 750,000, as one log does.
+**Steps also grew.** A step's bytes were limited for its largest part, but its events for all parts together: 2.25 million, however many stripes there were. Now each stripe may get 750,000, as one log does. No part gets over 2.25 million.
 
 ## What it gains
 
@@ -74,6 +74,25 @@ The last row favours the third run, and the three changes were not timed apart t
 - **The timer** was seen to cost one new fold in the first run.
 
 **The chosen form has not been timed on separate machines.** It differs from the third column only in not moving at closings.
+
+## An attempt to break it
+
+A model that wrote none of the code read it, and found four bugs: [1890](bugs/bug-1890-closing-behind-a-writer.md), [1891](bugs/bug-1891-leader-sealed-for-a-writer.md), [1892](bugs/bug-1892-old-failure-shuns-a-leader.md) and [1893](bugs/bug-1893-one-part-with-all-events.md). All are fixed. No run showed a wrong count.
+
+In its runs every stripe counted as busy, steps were small, and leaders were made to hand over after some of their parts. Otherwise no check reaches a former leader. Partitions were resized and rules changed throughout.
+
+| Run | Faults | Parts by former leaders | Their runs of ids | Result |
+|---|---|---|---|---|
+| History, seed 1890, before the fixes | Kills, pauses, power cuts, empty and old disks, killed workers, a slow node | 479 of 549 | 0 | Held |
+| History, 1891, before the fixes | A storm, a drain, a replacement, damaged files; 13 writers stalled for 3 to 13 s | 421 of 540 | 0 | Held. Amid six stalls, a return to one log took 70 s. |
+| History, 1892 | Cut links; hung, full and failing disks | 390 of 575 | 4 | Held |
+| History, 1893 | `trust-disks`, a lost archive of open windows, urgent rules | 348 of 465 | 10 | Held |
+| Release check, 1894, without the upgrade | Seven kinds, two of them in surges | 622 of 879 | 18 | Held |
+| 312 seeds of the stories in `tests.simulator.handing_over`; 64 more before the fixes | All spread stories | 14,472 of 46,900 | 238 | Held |
+
+**The simulator's check of copies was wrong for writers.** It found a file's log by the order of the nodes, which a writer changes, and so failed 12 of the first 24 seeds. It is now told the log, which is stricter.
+
+Not tried: real folds of millions of ids under faults, a part at its largest under a memory limit, and forced handovers during an upgrade. At level 6 the home asks only leaders.
 
 ## Wrong guesses
 
