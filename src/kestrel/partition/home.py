@@ -66,7 +66,7 @@ class Home(Shard):
         return (timeline.lost_at or timeline.time) if self.lost_until else timeline.forgot_at
 
     @property
-    def has_unheard_survivors(self) -> bool:
+    def has_unchecked_stripes_from_before_loss(self) -> bool:
         """Whether some of its stripes are from before that loss, and no round has yet found them broken."""
         return any(self.is_survivor(each) and not each.broken for each, *_ in self.timeline.spread.seats())
 
@@ -194,7 +194,7 @@ class Home(Shard):
         if not (self.leading and (timeline.closings or barrier_due)):
             self._stepped = now.monotonic
         elif now.monotonic - self._stepped > STUCK_S + STRIPES_FIRST_S * awaits_parts:
-            self.shun()
+            self.avoid_leading_for_long()
         return super()._fitness(now)
 
     def _wants_fold(self, now: Now) -> bool:

@@ -163,7 +163,7 @@ class Shard(ABC):
         """Lets a fitter replica lead for that long, and raises an alarm with the cause. Each call extends the time."""
         self._defect = cause, max(self._defect[1], self.node.now().monotonic + seconds)
 
-    def shun(self) -> None:
+    def avoid_leading_for_long(self) -> None:
         """Its steps make no progress, so it lets others lead for a long time."""
         self._shunned_until = self.node.now().monotonic + SHUNNED_S
 

@@ -147,7 +147,8 @@ async def _archive(node: Host, partition: Home, own: Archiver, job: Step, parts:
         return [await run_part(own, timeline, job, parts)]
 
     timeline = partition.timeline
-    if partition.has_unheard_survivors:  # Their workers would go on from steps that this log has forgotten.
+    if partition.has_unchecked_stripes_from_before_loss:
+        # Their workers would go on from steps that this log has forgotten.
         raise Unavailable("the next round has yet to tell the stripes that this log has lost records")
     if not timeline.spread.archiving.stripes:
         return (await own_part(job))[0]

@@ -222,7 +222,7 @@ def install(node: Host) -> None:
 
 @contextmanager
 def giving_way_if_stuck(*stripes: StripeShard) -> Iterator[None]:
-    timers = [asyncio.get_running_loop().call_later(STUCK_S, each.shun) for each in stripes]
+    timers = [asyncio.get_running_loop().call_later(STUCK_S, each.avoid_leading_for_long) for each in stripes]
     try:
         yield
     finally:
@@ -266,7 +266,7 @@ async def _answer_part(node: Host, work: WeakKeyDictionary[StripeShard, _Work], 
         elif stripe.leading and not done.older_minutes:
             failing_since.parts = failing_since.parts or began
             if node.now().monotonic > failing_since.parts + FAILING_S:
-                stripe.shun()
+                stripe.avoid_leading_for_long()
 
 
 async def _run_part(archiver: LocalArchiver, work: _Work, request: RunPart) -> PartDone:

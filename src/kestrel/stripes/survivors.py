@@ -37,7 +37,7 @@ def forgotten(home: Home, published: Layout) -> tuple[int, ...]:
 
 def are_accounted_for(home: Home, published: Layout) -> bool:
     """Until then the layout must stay. It is all that names the forgotten stripes, and has their logs placed."""
-    return not (home.has_unheard_survivors or forgotten(home, published))
+    return not (home.has_unchecked_stripes_from_before_loss or forgotten(home, published))
 
 
 def check_recalled(home: Home) -> None:
