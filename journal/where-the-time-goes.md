@@ -173,3 +173,10 @@ The patch makes a third fewer handovers, and the last log was quicker in both pa
 4. **Fixed costs.** A node that holds no log is 30% busy with about 50,000 events/s. Tunnels take another 14 to 16 cores, or half as much as all of Kestrel.
 
 Not run: Zipf at 6 million, 48 machines, and twenty minutes. These machines could not have carried the first two.
+
+## The questions for the release
+
+1. What does each stripe's part of a step wait for, when a spread partition falls behind? Only separate machines have shown that.
+2. How long does one frozen machine of six delay the peak load, beside 0.6.0? One machine can't freeze a sixth of its etcd, disk and cores.
+3. What do 24 and 48 machines carry of the Zipf load, and does twenty minutes' load fill the disks evenly?
+4. Which rate should the sizing guide give for a machine?
