@@ -180,3 +180,4 @@ Not run: Zipf at 6 million, 48 machines, and twenty minutes. These machines coul
 2. How long does one frozen machine of six delay the peak load, beside 0.6.0? One machine can't freeze a sixth of its etcd, disk and cores.
 3. What do 24 and 48 machines carry of the Zipf load, and does twenty minutes' load fill the disks evenly?
 4. Which rate should the sizing guide give for a machine?
+5. Were earlier runs past 2.4 million held back by their 12 generator machines, of which some lose 45% to their hosts?
