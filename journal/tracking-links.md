@@ -85,6 +85,45 @@ A disk that stalls still shows in the p99, since each answer waits for a sync. W
 - **Power cuts.** The queue lay on an ext4 image that drops all unsynced writes, and lost power 12 times under eight connections, five of them while the cluster was stopped.
   The number of workers changed at each start. All 10,565 hits that were marked as queued were counted. One torn line, of a hit without the mark, went to the rejects.
 
+### Is the rarer sync of the folder safe?
+
+A model that had written none of the code tried to break it, and could not. It found one older fault, [bug 1930](bugs/bug-1930-a-shared-folder-left-unsynced.md), which is fixed.
+
+| How a folder changes | Why a marked hit is safe |
+|---|---|
+| A new file, also a copy for a retry | The folder is noted before the file is made, under the lock that a sync takes to collect its paths. So no thread can come between them. |
+| A failed or interrupted sync | All its paths, with the folder, go into the next one. |
+| A deletion | It may now stay unsynced for longer. A file that comes back repeats events, which count once. A copy is synced before its source goes. |
+| A rename | The queue makes none. Kept events, which do, have a folder of their own. |
+| A queue that is opened again | Its first sync includes the folder. The collector syncs old files and their folders before it takes a hit for a repeat. |
+| Several workers | Each has its own folders. The one above them was bug 1930. |
+
+**Power cuts,** on the ext4 image of `checks/history/disks.py`, under eight connections, with one to three workers. The cluster was stopped for five of 12 cuts, or three of 4.
+
+| Version | Cuts | Marked as queued | Lost |
+|---|---|---|---|
+| The rarer sync | 12 | 12,687 | 0 |
+| With the fix of bug 1930 | 12 | 10,777 | 0 |
+| Control: no sync at all | 4 | 3,103 | 2,515 |
+| Control: the queue syncs no folder | 4 | 2,870 | 0 |
+
+The last row shows that **power cuts on ext4 can't judge this change,** since its sync of a new file also saves the file's name. fsync(2) doesn't promise that.
+
+**The order of system calls** can. strace recorded three starts, with 2, 3 and 1 workers and no cluster, each ended by a kill. A script replayed the record against a disk on which
+a sync keeps only what was there when it began, and a deletion lasts at once. At each marked answer and each deletion, the event had to be in a synced file with synced names all the way up.
+
+| Version | Marked answers | Too early | Events deleted too early |
+|---|---|---|---|
+| The rarer sync | 11,042 | 7, all bug 1930 | 0 |
+| The same, with EIO from 565 syncs, 21 of them of folders | 10,424 | 0 | 0 |
+| With the fix, two runs | 51,762 | 0 | 0 |
+| The same, with EIO from 1,320 syncs, 43 of them of folders | 22,642 | 0 | 0 |
+| Control: the files' folders are never synced | 10,457 | 10,457 | 9,734 |
+
+Eight threads also called `put` 3,000 times on a modelled disk, with a new file every few events, a reopened queue, and one sync in 20 failing. All 2,256 calls that returned had their event on that disk.
+
+Not tried: other file systems, a disk that drops a file's pages when its sync fails, and `consume`, whose queue is the same code.
+
 ## What a second model found
 
 It had written none of the code.

@@ -74,7 +74,18 @@ def test_the_folder_is_synced_only_for_a_new_file(tmp_path, disk):
         assert disk.has(number)
         syncs.append(disk.syncs - before)
     backlog.close()
-    assert syncs == [3, 1, 1, 2, 1, 1, 2, 1, 1]
+    assert syncs[1:] == [1, 1, 2, 1, 1, 2, 1, 1]  # The first also syncs the folders above.
+
+
+def test_a_queue_does_not_rely_on_another_to_sync_the_folder_that_they_share(tmp_path, disk):
+    """Bug 1930."""
+    first, second = (DiskBacklog(16, tmp_path / "queue" / worker / "fresh", Counter()) for worker in "01")
+    second.add(b'{"e0"}')
+    second.syncer()()
+    is_kept = disk.has(0)
+    first.close()
+    second.close()
+    assert is_kept
 
 
 async def test_a_failed_sync_fails_every_put_that_waited_for_it(tmp_path, monkeypatch):

@@ -72,7 +72,8 @@ class DiskBacklog(Backlog):
         self._file: int | None = None
         self._path_filling = directory
         self._unsynced: set[Path] = {directory, *(folder.parent for folder in [directory, *made])}
-        """A folder is among them only if it has a new name, since each sync waits for the disk."""
+        """A folder is among them only if it may have a new name, since each sync waits for the disk."""
+        self._unsynced.update(_writable_parents(directory))
         self._failed_syncs: set[Path] = set()
         """Also those of a sync that has not ended yet."""
         self._lock = os.open(directory, os.O_RDONLY)
@@ -195,6 +196,12 @@ class DiskBacklog(Backlog):
         finally:
             self._unlock()
         return []
+
+
+def _writable_parents(directory: Path) -> list[Path]:
+    """Those on its disk. Another sender, or one that was killed, may have made a folder there and not synced it."""
+    device = directory.stat().st_dev
+    return [each for each in directory.parents if os.access(each, os.R_OK | os.W_OK) and each.stat().st_dev == device]
 
 
 def _is_of_another_version(content: bytes) -> bool:
