@@ -246,3 +246,8 @@ A model that wrote none of these changes read them.
 |---|---|
 | `b1ceebe8`, the crowd in one line | **As strict.** It only waits for more, and fails if a connection is never established. With lines that serve the oldest first, the test fails. It no longer meets a crowd in two lines by chance, but no order is promised between lines. |
 | `3faaf178` and `7cc028cb`, frames | They only add tests. |
+
+## The simulator's check of holders, after stripes got writers
+
+`tests/simulator/holders.py` guessed a file's log from the order of its nodes. A former leader puts itself first, so the guess failed 12 sound seeds of 24. It is now told the log.
+A model that wrote neither version read the change: **as strict.** The same two holders are demanded, of the log that the file really belongs to.

@@ -30,3 +30,7 @@ I first synced each folder as it was made. Then a disk whose syncs fail kept a w
 ## Cost
 
 About 200 more syncs of folders for the eight queues that three starts of a collector opened, all at the start. Later syncs are unchanged.
+
+## A second reading
+
+Another model read the fix and the changed test, and found no fault. A `put` that races with `close()` is safe too: the paths of a sync that has not ended go into the next one.
