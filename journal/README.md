@@ -232,6 +232,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Runs on the way to 0.4.0](runs-of-0.4.0.md)
 - [Runs on the way to 0.5.0](runs-of-0.5.0.md)
 - [The runs of 0.7.0](runs-of-0.7.0.md)
+- [Where the extra bytes of 0.7.0 go](bytes-of-0.7.0.md)
 
 ## Tests and CI
 
