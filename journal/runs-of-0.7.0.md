@@ -25,6 +25,13 @@ A list has each run in order. **H** marks a run from which the host withheld ove
 | Standard shape | 1.4 times: **not shown** | Carried 274; not 292, 307 H, 325. On another machine carried 321; not 360. | Carried 216; not 240, 242 H, 255 | |
 | Two events a request | 1.25 times: no limit found | Carried 54 and 60 | Carried 45 and 48, with less room | `--shape tiny` |
 | Events of 1.2 KB, data in memory | 1.25 times: not shown | Not 90 H, 100. On another machine carried 85; not 115. | Not 74 H, 82. On that machine carried 63, the most that was tried there on a quiet host. | `--shape fat` |
+| **Slow machines,** 1.4 million events/s | | | | |
+| The noisy load: saved | All: **missed** once | 95% H, 99.9% | 73% | `noisy` |
+| Its freshness, s | Under 1, and twice the quiet run's: **missed** | 3.7 H, 1.55 | 16.1 | |
+| Its worst 10 s, s | 1.5: **missed** | 3.9 H, 1.7 | 16.4 | |
+| Without noise: saved; freshness; changes of leader | | 99.7%; 1.26 s H; none | Not run | `noisy --slow 0` |
+| Under a CPU quota: saved; freshness | As the noisy load: **missed** | 95%; 3.2 s H | Not run | `noisy --kind quota` |
+| **Growth:** 1.6 million, half in one advertiser: saved; freshness | 0.5 s: **missed** | 96%; 3.0 s | Not run | `noisy --slow 0 --partitions 6 --rate=1.6e6 --whale 0.5 --senders=6400` |
 | **At a reduced load,** on eight cores of a busy Xeon | | | | |
 | The worst second when a node is killed, s | No worse | 0.55, 0.65, 0.71 | 0.75, 0.66, 0.88 | `compare --kill-at` |
 | Fresh again after all nodes are killed, s | No worse | 1.7, 1.7, 2.0 | 1.7, 1.9, 2.0 | `compare --restart-at` |
@@ -74,7 +81,7 @@ An otherwise idle 32-core AMD EPYC of family 25 ran three rounds of the first ve
 | Withheld, CPU-s | 11.9, 1.7, 0.8 | 0.5, 51.2, 0.2 | 0.8, 0.7, 1.0 |
 | The longest sync, ms | 21, 45, 39 | 18, 27, 20 | 11, 73, 10 |
 
-- **0.7.0 is no cheaper at this load.** Against 0.6.0's two quiet runs it saves 2 and 8% fewer events per CPU-second. 0.6.0's own runs differ by more than that, but serving takes 0.15 cores more in each pair.
+- **0.7.0 is no cheaper at this load.** Against 0.6.0's two quiet runs it saves 2 and 8% fewer events per CPU-second. 0.6.0's own runs differ by more than that, but serving takes 0.15 cores more in both pairs.
 - **It moves more bytes,** 15 more for each event between nodes and 25 more to disks. Counts don't move with noise, so that is real. I did not trace it.
 - **The first version has no TLS,** which favours it. Earlier releases compared with it under each version's own generator, for 60 s. Here it got the same generator and the whole load.
   One line was added to the generator's accounting, so that it knows that version's name for workers (`kestrel.node.worker`) and leaves out the replay's CPU time. Its archive was measured while compactions were unfinished.
@@ -146,6 +153,29 @@ So that a bad spell hits both alike, the versions then ran at the same time, and
 - **Standard shape: about 1.2 to 1.3 times, so the target of 1.4 is not shown.** At 1.22 to 1.27 times the rate, 0.7.0 had about 0.6.0's median freshness in every pair. Its p99 was lower in three pairs and twice as high in one.
 - **Two events a request:** at 1.2 and 1.25 times the rate, 0.7.0 had the lower p99. That fits the target, but neither limit was found.
 - **Events of 1.2 KB:** when both were full, 0.7.0 saved 1.19 and 1.22 times as much. That is under the target.
+
+## Slow machines, and growth
+
+One 32-core EPYC of family 25 ran these in this order, with twelve nodes on one disk, under TLS and with a replay, for 60 s. 0.7.0 was `bb23a2d7`.
+The command was `python -m benchmarks.noisy --generator ../old/.venv/bin/kestrel --settle 40s`. **There was time for six runs, and not for three of each.**
+
+| Version | Load; seed | Saved, million/s | Freshness: median; p99, s | Worst 10 s: the largest; the others | Changes of leader | Millions replayed a second | Cores | Generator's delay, s | Withheld, CPU-s | Longest sync, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.7.0 | Noisy; 51 | 1.330 | 1.27; 3.67 | 3.10; 3.86 | 8 | 4.7 | 15.0 | 0.32 | 49 | 81 |
+| 0.7.0 | No noise; 51 | 1.396 | 0.21; 1.26 | 1.30; 1.51 | 0 | 11.5 | 15.0 | 0.95 | 82 | 70 |
+| 0.6.0 | Noisy; 51 | 1.027 | 6.55; 16.1 | 16.2; 16.4 | 0 | 4.8 | 10.4 | 0.04 | 1 | 31 |
+| 0.7.0 | 1.6 million, half in one advertiser, from six partitions; 59 | 1.542 | 0.22; 2.97 | 3.60; 3.46 | 0 | 7.9 | 14.5 | 0.28 | 12 | 121 |
+| 0.7.0 | A quota; 52 | 1.330 | 0.52; 3.22 | 3.25; 3.46 | 19 | 5.4 | 14.1 | 0.90 | 59 | 240 |
+| 0.7.0 | Noisy; 60 | 1.399 | 0.25; 1.55 | 1.58; 1.72 | 10 | 7.4 | 14.4 | 0.19 | 20 | 92 |
+
+- **Every target here is missed.** With the same seed, 0.7.0's p99 was under a quarter of 0.6.0's, although the host took more from it.
+- The run without noise is a poor base for "twice": its generator was 0.95 s late.
+- **In all five runs of 0.7.0, freshness was at most 0.52 s in each of the first 16 seconds, and then rose,** with or without noise. Second 16 is when the generator activates its replay.
+  Where there is noise, other nodes also become slow in second 15. I did not trace it.
+- At 1.6 million, the p99 rose without a pause from 0.5 s in second 47 to 3.7 s at the end. The minute closes in second 35, and the disk then took 450 to 670 MB/s. The run doesn't show whether it would have recovered.
+- Memory at the end was 19 to 21 GiB. 0.6.0 had 13 GiB, and had saved a quarter less.
+
+Not run: competing processes, other slices, noise with half in one advertiser, ten quiet minutes, and all nodes equally slow.
 
 ## What must not get worse
 
