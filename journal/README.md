@@ -228,6 +228,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The figures of 0.3.0 and 0.4.0](figures-of-0.4.0.md)
 - [Final timing](final-timing.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [Every run on the way to 0.3.0](runs-of-0.3.0.md)
 - [Runs on the way to 0.4.0](runs-of-0.4.0.md)
 - [Runs on the way to 0.5.0](runs-of-0.5.0.md)

@@ -176,7 +176,7 @@ Each release ran under its own `kestrel bench`, whose senders and readers have n
 
 ### The standard load
 
-The runs that had a machine to themselves are on [the performance page](../docs/performance.md#the-standard-load). The comparison ran on commit `e9877ff3`, for 90 s with the default history.
+The runs that had a machine to themselves are in [the figures of 0.5.0](figures-of-0.5.0.md#the-standard-load). The comparison ran on commit `e9877ff3`, for 90 s with the default history.
 Three clusters ran at once, on one disk. Each shared ten cores with its generator, and the cores rotated. At most 0.7% of their time was stolen.
 The generators were late, so the latencies only compare the releases.
 

@@ -23,7 +23,7 @@ A sender has one request in flight and four due each second. **So the load is ca
 
 ## The first table
 
-The code is `d1aea9c2`. The runs with 16 partitions had the default for 48 nodes by mistake. The target's cluster was created for the brief's load, and has six.
+The code is `d1aea9c2`. The runs with 16 partitions had the default for 48 nodes by mistake. The target's cluster was created for the standard load, and has six.
 
 | | The limit | 4 million, 16 partitions | 2 million, 16 partitions | 2 million, 6 partitions |
 |---|---|---|---|---|
@@ -162,17 +162,10 @@ So `f94ede4c` ran in turn with [a patch](../experiments/fewer_handovers.patch) t
 The patch makes a third fewer handovers, and the last log was quicker in both pairs. But its p99 was worse in the one pair with a score, and it may slow the answer to a quota or to short slices, which I did not measure.
 **So it does not ship yet.** It also did not keep archiving up at 3 million, so handovers are not the only cause.
 
-## What stands in the way
+## What stood in the way then
 
-24 of these machines carry 2 million events/s, save 2.5 with seconds of delay, and save at most 2.9. That is about a quarter of their limit, and an event takes nine times the floor's CPU.
-
-1. **A spread partition's archiving falls behind while its workers idle.** With 1.6 GB or more unarchived, stripes' step workers used 0.1 to 0.3 cores, and a third of all cores were idle. That leaves out workers whose node had lost the lead.
-   A step waits for every stripe's part, and a new leader first rebuilds its fold. With nine stripes, one of them is nearly always slow or new. I infer that, and did not trace a step. Stripes would have to archive at their own pace, and meet only at closings.
-2. **A full leader looks slow** ([bug 1763](bugs/bug-1763-a-full-log-still-moves.md)). It waits 15 to 25% for a core because of its own load, and its handovers feed the first cause. So past capacity the cluster saves less than at it: 2.04 million of 4.
-3. **The largest partition's home is the first loop to fill.** It runs 70 to 80% at 2.5 million, and makes up to half of the tail. Its profile is flat: no function has over 6% of a core.
-4. **Fixed costs.** A node that holds no log is 30% busy with about 50,000 events/s. Tunnels take another 14 to 16 cores, or half as much as all of Kestrel.
-
-Not run: Zipf at 6 million, 48 machines, and twenty minutes. These machines could not have carried the first two.
+24 of these machines carried 2 million events/s, saved 2.5 with seconds of delay, and saved at most 2.9. A spread partition's archiving fell behind while its workers idled.
+I inferred that its stripes waited for each other, and would have to archive at their own pace. [A trace](steps-that-stay.md) showed otherwise.
 
 ## The questions for the release
 
@@ -181,3 +174,106 @@ Not run: Zipf at 6 million, 48 machines, and twenty minutes. These machines coul
 3. What do 24 and 48 machines carry of the Zipf load, and does twenty minutes' load fill the disks evenly?
 4. Which rate should the sizing guide give for a machine?
 5. Were earlier runs past 2.4 million held back by their 12 generator machines, of which some lose 45% to their hosts?
+
+## The release's runs
+
+The method is the same, but without a profiler unless a run says so. † marks a run that had not settled 30 s after its load, and has no score. 0.6.0 had spreading by load switched on.
+Machines were taken as they came: first family 25, and then family 26, which is about half as fast again.
+
+### The generators were too few
+
+**My earlier runs past 2.4 million can't be trusted.** With 12 generator machines, those that lost 30 to 45% to their hosts had no idle time left. One run at 2.5 million had a generator 20 s late, while the cluster refused nearly nothing.
+With 24 or 28 of them, it was under 0.2 s late in every run that did not collapse. The collapse was real all the same.
+
+### Archiving, on family 25
+
+Half of the events were one advertiser's. All had the profiler and a trace of steps. The fix is the first form of [stripes' writers](steps-that-stay.md).
+
+| Offered, million/s | Generators | Code | Saved | Refused, % | Closed to exact, s | Freshness p99, s | Generator late, s |
+|---|---|---|---|---|---|---|---|
+| 3 | 12 | `7432c191` | 2.29† | 2.3 | 60 | | 42 |
+| 2.5 | 12 | `7432c191` | 2.42† | 0.002 | 3.7 | | 20 |
+| 3 | 28 | `7432c191` | 1.77† | 22 | 65 | | 21 |
+| 3 | 28 | With the fix | 2.56 | 1.0 | 8.2 | 12 | 0.05 |
+| 2.5 | 28 | With the fix | 2.33† | 0.4 | 11 | | 0.08 |
+
+In the last run one node led a home and a stripe, and was the last log for most of the minute, while half of the nodes led nothing. Handovers had put both there. The coordinator moved one away, and it came back twice.
+
+### Four million, half in one advertiser, on family 26
+
+These ran in this order on the same 24 machines. *0.7.0* is `d841046d` with the writers, before their last fixes, and the cheaper frames. I stopped a third run of the higher threshold, to keep time for other loads.
+
+| Code | Saved | Freshness: median; p99, s | Refused, % | Closed to exact, s | Handovers | Withheld from the slowest three, % |
+|---|---|---|---|---|---|---|
+| 0.7.0, profiled | 3.79 | 3.8; 13 | 3.0 | 14 | 25 | 39, 26, 22 |
+| [New leaders discount their waits](../experiments/new_leaders_discount_waits.patch), profiled | 3.25† | | 2.8 | 6.5 | 21 | 30, 28, 27 |
+| **0.6.0** | **4.00** | **0.17; 0.60** | 0.002 | 8.6 | | 38, 29, 20 |
+| 0.7.0 | 3.87† | Up to 6.6 | 0.7 | 14 | 26 | 64, 43, 42 |
+| No handovers for lost time | 3.47† | | 4.2 | 4.4 | 0 | 59, 35, 22 |
+| [A higher threshold](../experiments/fewer_handovers.patch) | 3.75 | 0.35; 5.3 | 0.3 | 7.8 | 20 | 36, 31, 18 |
+| 0.6.0 | 3.42† | | 13 | 16 | | 50, 26, 21 |
+| A higher threshold | 3.82 | 0.27; 4.7 | 0.04 | 5.1 | 27 | 42, 40, 25 |
+| 0.7.0 | 3.60† | Up to 10 | 0.6 | 7.0 | 33 | 41, 35, 25 |
+| 0.6.0 | 3.06† | | 9.7 | 44 | | 56, 38, 23 |
+
+**The best run is 0.6.0's, and so are the two that refused most.** 0.7.0 saved more in the median and refused far less, but it never stayed fresh. Its hosts were kinder in no clear way, and neither were 0.6.0's.
+After 0.6.0's first run I took the handovers for a regression. Without them the cluster did worse, so that guess was wrong, or not the whole of it.
+
+**The higher threshold still does not ship.** Both of its runs beat all three without it, but it made about as many handovers, it [leaves quotas later](lost-time.md#fewer-handovers-and-what-the-runs-on-disk-wait-for), and one of two earlier pairs went the other way.
+It passed all tests but the one that states the threshold. It is the first thing to try again.
+
+Of 0.7.0's two runs without a score, one had every count right, but pending events were still unconfirmed. In the other a replay had not finished ([bug 1900](bugs/bug-1900-a-replay-stays-at-its-end.md)).
+
+### The other loads, on family 26
+
+0.7.0 is `bb23a2d7`, except in the long run, which had the code of the table above.
+
+| Load | Saved, million/s | Freshness: median; p99, s | Thousands per CPU-second | Notes |
+|---|---|---|---|---|
+| 3 million, half in one advertiser | 2.85 | 0.25; 3.7 | 94 | 31 handovers |
+| The same, **0.6.0** | 2.96 | 0.18; 2.1 | 109 | |
+| The same, 0.7.0 again, profiled | 3.00 | 0.15; 0.54 | 95 | 10 handovers. The worst 10 s had 0.78 s. |
+| 6 million, Zipf | 3.31† | | | Three partitions were spread at once. Three waited for room, and one of those stayed on one log. The generator was 4 s late. |
+| 10 million, Zipf, 48 machines | Z10ROW |
+| 2.5 million on top of 1 | 4.1 in its best 10 s | 0.16; 0.89 | 98 | The logs opened after 10 s. The campaign was up to 12 s behind, and never fresh for good. |
+| 2 million, a machine frozen for 38 s | 2.00 | 0.13; 0.79 | 82 | The worst second had 1.6 s. No log changed its leader at the freeze, so this is a mild case. |
+| 2 million for 20 minutes, default windows | 2.00 | 0.14; 0.99 | 75 | 88 handovers. Of 24 stretches of 40 s before minute 16, 16 were under 0.5 s. The last six had 0.65 to 2.5 s. |
+
+In the long run the disks held 12 GB in the mean after ten minutes, and 18 at most. At the end they held 19 and 23, of 24. They filled evenly, but were too small: compactions waited from minute 14, and third copies were missing.
+Every count was right, and 0.005% of the events were refused. 0.6.0 did not run these last five loads here.
+
+### One of six machines frozen, on family 25
+
+At the peak load neither version kept up even before the freeze: 0.7.0 saved 0.72† and 0.97† million, and 0.6.0 0.67†. One generator machine was overloaded too. I stopped that series, and ran the standard load in turn, with a freeze of 25 s.
+
+| Freshness p99, s | 0.7.0 (`7432c191`) | 0.6.0 |
+|---|---|---|
+| The worst second | 5.2, 10.6, 5.7 | 11.8, 10.7, 10.8 |
+| The worst 10 s | 2.2, 2.4, 3.1 | 3.3, 4.3, 3.0 |
+| From 10 s on | 0.41, 0.70, 0.90 | 2.6, 4.3, 0.71 |
+
+I did not trace the worst second. A sixth of all senders and streams are on the frozen machine, and must first notice.
+
+### The last table
+
+Both columns are of family 26, with half of the events in one advertiser.
+
+| | The limit | 3 million, carried | 4 million, not carried |
+|---|---|---|---|
+| Acknowledgement, typical; slowest 1%, ms | 7 | 119; 281 | 3,781; 13,464 |
+| Kestrel's CPU, µs an event | 1.6 | 10.5 | 10.1 |
+| Logs had answered: half; 90%; the last, mean ms | 5 | 43; 58; 81 | 62; 96; 172 |
+| Typical ms: to the leader and back; in the leader; commit | 2; 0; 2.6 | 9; 19; 16 | 17; 20; 24 |
+| Cores: computing; kernel; disk; withheld; idle, % | | 26; 26; 1; 9; 38 | 31; 27; 1; 8; 33 |
+| The tail, %: no free core on the leader's machine | | 6 | **69** |
+| A slower machine | | 21 | 6 |
+| A full loop | | 6 | 7 |
+| Waiting for followers, gateways or the network | | 68 | 16 |
+
+## What stands in the way
+
+1. **Handovers undo the placement.** An heir is whichever follower loses least, also if its node follows another log or its machine leads one. So two leaders and their steps end up on one machine, while a third of all cores idle. That machine made most of the tail at 4 million.
+   The coordinator would have to move a replica to an idle machine within seconds, and it waits a minute.
+2. **The largest partition's home is nearly full,** and looks slow because of its own load ([bug 1763](bugs/bug-1763-a-full-log-still-moves.md)). In three of the runs at 4 million, the fall began within seconds of its handovers. I did not separate cause from effect.
+3. **A backlog is dear.** Once senders are over 10 s behind, their events are late under the benchmark's windows, and a step costs up to seven times as much. So a cluster that falls behind near its limit stays behind.
+4. **Fixed costs.** A node that holds no log is 30 to 40% busy, and an event takes six times the floor's CPU. That follows the number of messages, which only [another protocol](cheaper-messages.md) would cut.

@@ -13,4 +13,6 @@ The status itself was not recorded. A trial probably should not count while the 
 
 ## Test
 
-If its only warnings name that node's processor, the test waits a minute longer for health, runs all its checks, and then counts as an expected failure. Nothing provokes the bug on purpose yet.
+If its only warnings name that node's processor, the test waits a minute longer for health, runs all its checks, and then counts as an expected failure. A test in `tests/known_bugs` provokes the bug in the simulated fleet.
+
+A fix is part of [a patch that does not ship](bug-1763-a-full-log-still-moves.md#a-fix-that-does-not-ship).
