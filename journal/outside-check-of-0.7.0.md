@@ -64,16 +64,39 @@ The stops leave out the time in which several machines were down. Seed 3 had 11 
 **My first version weakened the check, and a planted error showed it.** Browsers shared the light advertisers. Nobody learns when a queued hit is saved, so those hits loosened every lower bound, and a click that was
 taken out of a stream went unnoticed. The other 29 plants were caught. Browsers now have an advertiser of their own. In the record of seed 4, all 30 were caught.
 
+## After the last fixes
+
+These ran on `965f9560` with [stripes' writers](steps-that-stay.md) and [the last changes to trials of slow leaders](lost-time.md) merged in, at a load average of about 40.
+
+| Run | Result |
+|---|---|
+| The simulator: 1,600 plain seeds from 1920000, and 400 spread ones from 1922000 | Passed |
+| 230 more spread seeds with `writers.LEAST_ROWS = 1`. The others have too few events to keep a writer. | Passed |
+| The fleet: 110 seeds from 1924000 | **1924012 and 1924026 failed** the count of leaders. Both ended with four machines in three zones, which is [bug 1810](bugs/bug-1810-one-zone-leads-most-logs.md). Both pass at `7432c191`, where they take another course. |
+| `checks.growing --rate 50000`, on eight cores | Every count was right, and the longest wait was 0.45 s. Nothing spread at that rate. |
+| The history check, seed 1920: five faults in surges, as for 1924 below | Passed |
+| Seed 1921: seven disasters, as for 1925 below | Passed |
+
+**A second reading of [bug 1840's fix](bugs/bug-1840-hold-missed-a-draft.md)** found no way past it. On three real nodes, 24 clients issued invoices while a sender's mark placed a hold. In four runs of six, the leader was then killed or paused.
+
+| Code | Requests under way when the mark was answered | Issued all the same |
+|---|---|---|
+| Before the fix (`7432c191`), two runs | 46 | 25 |
+| With it, six runs | 78 | 3 |
+
+Two of the three were answered within 2 ms of the mark, and one by the killed leader's successor. That fits records that were written before the hold, but clients can't prove it.
+No request that began later was issued. After `cluster confirm`, each period had one invoice, with the right total. The wait for a bucket's journal was only read, and not tried.
+
 ## What no check covers
 
 [The list](../checks/release/promises.md) marks each promise. Only Kestrel's own tests cover these:
 
-- **After a loss:** lost and foreign marks, senders that send again, held invoices, restores, backups and accepted losses. The check shows only that faults lose no mark.
+- **After a loss:** lost and foreign marks, senders that send again, held invoices (but see above), restores, backups and accepted losses. The check shows only that faults lose no mark.
 - **Reads:** `where`, breakdowns by own fields or over time, `distinct=user` and CSV.
 - **Money over time:** midnight, a new currency, expired counts, previews and `undo`. Replays covered minutes, not 90 days.
 - **The collector's limits:** a full or hung queue, new keys, `query` and proxies.
-- **Operation:** how soon a slow machine hands over, even disks, regions, retention, new secrets and certificates, and upgrades from before 0.6.0.
+- **Operation:** how soon a slow machine hands over, when a stripe's writer is kept or left, the runbook under systemd, even disks, regions, retention, new secrets and certificates, and upgrades from before 0.6.0.
 - **Overload's order:** who is refused first.
-- **Programs:** the Python client, `import`, `export`, `consume`, the shippers, the dashboards and the alerts.
+- **Programs:** the Python client, `import`, `export`, `consume`, `invoice issue --all`, the shippers, the dashboards and the alerts.
 
 No run of this check saw the default policy spread a partition, or a partition gather by load.
