@@ -64,9 +64,9 @@ The stops leave out the time in which several machines were down. Seed 3 had 11 
 **My first version weakened the check, and a planted error showed it.** Browsers shared the light advertisers. Nobody learns when a queued hit is saved, so those hits loosened every lower bound, and a click that was
 taken out of a stream went unnoticed. The other 29 plants were caught. Browsers now have an advertiser of their own. In the record of seed 4, all 30 were caught.
 
-## After the last fixes
+## New seeds, just before the release
 
-These ran on `965f9560` with [stripes' writers](steps-that-stay.md) and [the last changes to trials of slow leaders](lost-time.md) merged in, at a load average of about 40.
+These ran at a load average of about 40, and **not on the released code.** They had `965f9560`, [stripes' writers](steps-that-stay.md), and a change to the trials of slow leaders that was then left out.
 
 | Run | Result |
 |---|---|
