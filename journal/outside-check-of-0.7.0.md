@@ -87,6 +87,24 @@ These ran at a load average of about 40, and **not on the released code.** They 
 Two of the three were answered within 2 ms of the mark, and one by the killed leader's successor. That fits records that were written before the hold, but clients can't prove it.
 No request that began later was issued. After `cluster confirm`, each period had one invoice, with the right total. The wait for a bucket's journal was only read, and not tried.
 
+## On the final code
+
+Four runs shared one machine at `a0dd136b`, with eight cores each. Each ran once, and **all passed.**
+
+| Check and seed | Cluster | Faults | Durable events | Longest stop of saving |
+|---|---|---|---|---|
+| Release, 1922 | Five nodes under TLS, upgraded from 0.6.0 | 17 faults and restarts, with one slow machine and two power cuts of all; 9 of the collector | 5.4 million | 3.7 s beside one power cut in a surge, and 4.3 s for fresh answers |
+| History, 1923 | Four nodes; `--plain --etcd --machines --tls` | 12: slow machines and disks, cut links and power cuts | 635,411 | 10.5 s in a power cut of all; otherwise 1.0 s |
+| History, 1924 | Five nodes; `--etcd --machines --tls --surge 150000`, spread above 25,000 | 4: slow machines, a pause and a power cut, each in a surge that spread within 5 s | 5.8 million | 6.8 s in a power cut of all; otherwise 0.4 s |
+| History, 1925 | Three nodes; `--etcd --faults disasters`, spread above 200 | 5: two emptied disks, all disks in turn, two lost archives and outdated metadata | 741,534 | 25.5 s, with two disks empty |
+
+The release check held all its 54 promises, through 10 replays, 9 spent budgets, 2,746 answers of the network and 11,716 queued hits. No node logged an error in it.
+It saw 16 answers that were marked stale without a fault, though they were under 3 s old. That errs on the safe side, and the cause was not traced.
+The slowest recoveries took 29 s after a power cut in 1924, and 32 s after the two empty disks.
+
+**These runs were short.** The release check had only some of its 21 kinds of fault, and its plants were not repeated. Time ended 1924 before its `kill`, and 1925 before most disasters, those of the clocks among them.
+No run had a bucket or the strains. All spreading was by order or above a set rate. Nothing shows that a stripe had enough events to keep its writer.
+
 ## What no check covers
 
 [The list](../checks/release/promises.md) marks each promise. Only Kestrel's own tests cover these:
