@@ -237,7 +237,7 @@ Of 0.7.0's two runs without a score, one had every count right, but pending even
 | 10 million, Zipf, 48 machines | Z10ROW |
 | 2.5 million on top of 1 | 4.1 in its best 10 s | 0.16; 0.89 | 98 | The logs opened after 10 s. The campaign was up to 12 s behind, and never fresh for good. |
 | 2 million, a machine frozen for 38 s | 2.00 | 0.13; 0.79 | 82 | The worst second had 1.6 s. No log changed its leader at the freeze, so this is a mild case. |
-| 2 million for 20 minutes, default windows | 2.00 | 0.14; 0.99 | 75 | 88 handovers. Of 24 stretches of 40 s before minute 16, 16 were under 0.5 s. The last six had 0.65 to 2.5 s. |
+| 2 million for 20 minutes, default windows | 2.00 | 0.14; 0.99 | 75 | 88 handovers. Of 24 stretches of 40 s before minute 16, 17 were under 0.5 s. The last six had 0.65 to 2.5 s. |
 
 In the long run the disks held 12 GB in the mean after ten minutes, and 18 at most. At the end they held 19 and 23, of 24. They filled evenly, but were too small: compactions waited from minute 14, and third copies were missing.
 Every count was right, and 0.005% of the events were refused. 0.6.0 did not run these last five loads here.
