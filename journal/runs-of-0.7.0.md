@@ -82,7 +82,7 @@ An otherwise idle 32-core AMD EPYC of family 25 ran three rounds of the first ve
 | The longest sync, ms | 21, 45, 39 | 18, 27, 20 | 11, 73, 10 |
 
 - **0.7.0 is no cheaper at this load.** Against 0.6.0's two quiet runs it saves 2 and 8% fewer events per CPU-second. 0.6.0's own runs differ by more than that, but serving takes 0.15 cores more in both pairs.
-- **It moves more bytes,** 15 more for each event between nodes and 25 more to disks. Counts don't move with noise, so that is real. I did not trace it.
+- **It moves more bytes,** 15 more for each event between nodes and 25 more to disks. Counts don't move with noise, so that is real. [Most of it is the third fold's ids](bytes-of-0.7.0.md).
 - **The first version has no TLS,** which favours it. Earlier releases compared with it under each version's own generator, for 60 s. Here it got the same generator and the whole load.
   One line was added to the generator's accounting, so that it knows that version's name for workers (`kestrel.node.worker`) and leaves out the replay's CPU time. Its archive was measured while compactions were unfinished.
 - In its second run the first version's streams fell a minute behind, on a quiet host. **Its check then overlapped the first 25 s of 0.6.0's second run,** which is one more reason to distrust that run.

@@ -178,12 +178,12 @@ I inferred that its stripes waited for each other, and would have to archive at 
 ## The release's runs
 
 The method is the same, but without a profiler unless a run says so. † marks a run that had not settled 30 s after its load, and has no score. 0.6.0 had spreading by load switched on.
-Machines were taken as they came: first family 25, and then family 26, which is about half as fast again.
+Machines were taken as they came: first family 25, and then family 26, which is faster.
 
 ### The generators were too few
 
 **My earlier runs past 2.4 million can't be trusted.** With 12 generator machines, those that lost 30 to 45% to their hosts had no idle time left. One run at 2.5 million had a generator 20 s late, while the cluster refused nearly nothing.
-With 24 or 28 of them, it was under 0.2 s late in every run that did not collapse. The collapse was real all the same.
+With 24 or 28 of them, it was under 0.2 s late in every run with a score. The collapse was real all the same.
 
 ### Archiving, on family 25
 
@@ -216,7 +216,7 @@ These ran in this order on the same 24 machines. *0.7.0* is `d841046d` with the 
 | 0.7.0 | 3.60† | Up to 10 | 0.6 | 7.0 | 33 | 41, 35, 25 |
 | 0.6.0 | 3.06† | | 9.7 | 44 | | 56, 38, 23 |
 
-**The best run is 0.6.0's, and so are the two that refused most.** 0.7.0 saved more in the median and refused far less, but it never stayed fresh. Its hosts were kinder in no clear way, and neither were 0.6.0's.
+**The best run is 0.6.0's, and so are the two that refused most.** 0.7.0 saved more in the median and refused far less, but it never stayed fresh. The hosts favoured neither clearly.
 After 0.6.0's first run I took the handovers for a regression. Without them the cluster did worse, so that guess was wrong, or not the whole of it.
 
 **The higher threshold still does not ship.** Both of its runs beat all three without it, but it made about as many handovers, it [leaves quotas later](lost-time.md#fewer-handovers-and-what-the-runs-on-disk-wait-for), and one of two earlier pairs went the other way.
@@ -234,13 +234,15 @@ Of 0.7.0's two runs without a score, one had every count right, but pending even
 | The same, **0.6.0** | 2.96 | 0.18; 2.1 | 109 | |
 | The same, 0.7.0 again, profiled | 3.00 | 0.15; 0.54 | 95 | 10 handovers. The worst 10 s had 0.78 s. |
 | 6 million, Zipf | 3.31† | | | Three partitions were spread at once. Three waited for room, and one of those stayed on one log. The generator was 4 s late. |
-| 10 million, Zipf, 48 machines | Z10ROW |
+| The same, **0.6.0** | 3.38† | | | It spread all six. The generator was 14 s late. |
+| 10 million, Zipf, 48 machines | 5.84† | | | All six partitions were spread within 20 s, to 39 logs. Only 0.7% was refused: the rest waited in the senders. |
+| The same, **0.6.0** | 5.39† | | | 7.6% was refused. |
 | 2.5 million on top of 1 | 4.1 in its best 10 s | 0.16; 0.89 | 98 | The logs opened after 10 s. The campaign was up to 12 s behind, and never fresh for good. |
 | 2 million, a machine frozen for 38 s | 2.00 | 0.13; 0.79 | 82 | The worst second had 1.6 s. No log changed its leader at the freeze, so this is a mild case. |
 | 2 million for 20 minutes, default windows | 2.00 | 0.14; 0.99 | 75 | 88 handovers. Of 24 stretches of 40 s before minute 16, 17 were under 0.5 s. The last six had 0.65 to 2.5 s. |
 
 In the long run the disks held 12 GB in the mean after ten minutes, and 18 at most. At the end they held 19 and 23, of 24. They filled evenly, but were too small: compactions waited from minute 14, and third copies were missing.
-Every count was right, and 0.005% of the events were refused. 0.6.0 did not run these last five loads here.
+Every count was right, and 0.005% of the events were refused. 0.6.0 did not run these last three loads here.
 
 ### One of six machines frozen, on family 25
 
