@@ -15,12 +15,12 @@ from kestrel.errors import Conflict
 
 T = TypeVar("T")
 
-RELEASE: Final = "0.7.0"
-RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0", 7: "0.7.0"}
+RELEASE: Final = "0.8.0"
+RELEASES: Final = {4: "0.4.0", 5: "0.5.0", 6: "0.6.0", 7: "0.7.0", 8: "0.8.0"}
 """The first release that knows each level."""
 OLDEST: Final = min(RELEASES)
 """Whatever states no level has this one."""
-PREVIOUS: Final = 6
+PREVIOUS: Final = 7
 """The lowest that is written or sent. Older clusters and logs rise to it first, and older nodes are refused."""
 NEWEST: Final = max(RELEASES)
 """Only the code of upgrades may use this, as `pyproject.toml` enforces. Behaviour goes by the number of its level."""
@@ -28,7 +28,7 @@ _LEAVES = frozenset((str, int, bool, bytes, type(None)))
 
 
 class Since(NamedTuple):
-    """Marks a field, as in `name: Annotated[int, levels.Since(7)] = 0`. Its default must mean what lower levels do.
+    """Marks a field, as in `name: Annotated[int, levels.Since(8)] = 0`. Its default must mean what lower levels do.
 
     Marks of levels up to `PREVIOUS` remain only where stored bytes are compared, and so must stay as they were.
     """

@@ -6,7 +6,7 @@ import sys
 
 from tests import cluster as clusters
 from tests.backup import story
-from tests.backup.story import DAY, FLAGS, refusal, run
+from tests.backup.story import DAY, FLAGS, run
 from tests.serving.reading import ok, save
 from tests.upgrade.conftest import previous  # noqa: F401
 
@@ -31,7 +31,6 @@ def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_aft
         cluster.restart(node)
         cluster.wait_healthy()
     run(cluster, "backup", backup)
-    assert "finish-upgrade" in refusal(cluster, "restore", backup, "--keep-tokens")
     assert (restored := old_command(fallback, "restore", backup, "--keep-tokens")).returncode == 0, restored.stderr
     assert story.counts(fallback, start, start + 2 * DAY) == story.counts(cluster, start, start + 2 * DAY)
 
@@ -40,7 +39,7 @@ def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_aft
     assert "newer `kestrel` command" in old_command(cluster, "backup", backup).stderr
     assert (backup / "manifest.json").read_bytes() == manifest
     run(cluster, "backup", backup)
-    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 6
+    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 7
     assert "newer Kestrel" in old_command(fallback, "restore", backup, "--check").stderr
 
 

@@ -66,7 +66,7 @@ class Accountant:
         """As the API gives it."""
         books, name = (
             View.of(self.world.timeline, self.advertiser),
-            invoice_id(0, self.advertiser, invoice, self.world.timeline.level),
+            invoice_id(0, self.advertiser, invoice),
         )
         return dict(json.loads(b"".join(documents.invoice(self.world.store, books, name, invoice, shows_author=False))))
 

@@ -237,14 +237,7 @@ def test_the_journal_has_all_that_no_recount_gives_again(tmp_path: Path) -> None
         issued.append(shop.issue(FIRST, FIRST + 1))
     assert [each.total for each in issued] == ["1.50", "1.50"]
     renamed = replace(issued[0], credits=(replace(issued[0].credits[0], id="t2"),))
-    assert invoice_id(0, "a1", issued[0], 7) == invoice_id(0, "a1", issued[1], 7) != invoice_id(0, "a1", renamed, 7)
-
-
-def test_budgets_need_level_7(tmp_path: Path) -> None:
-    shop = Budgeted(tmp_path, USD)
-    job = drafting.Pricing(0, View.of(shop.world.timeline, "a1"), None, shop.world.now, True, 0, level=6)
-    with pytest.raises(Conflict, match="finish-upgrade"):
-        drafting.book_edits(shop.world.store, job, b'{"edits": [{"budgets": {"day": "1"}}]}')
+    assert invoice_id(0, "a1", issued[0]) == invoice_id(0, "a1", issued[1]) != invoice_id(0, "a1", renamed)
 
 
 def messages(cluster: Cluster, node: int, token: str, query: str = "") -> Iterator[dict]:

@@ -7,7 +7,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster.layouts import WISHES, Layout
 from kestrel.cluster.reports import NodeReport, PartitionReport
 from kestrel.control.effort import FOLLOWER, LEADER, Efforts, FreeCores, Usage, Work
@@ -95,15 +94,12 @@ def test_a_log_whose_credit_is_cut_for_its_backlog_is_spread_unless_its_steps_ar
 class Story:
     """A spreader for two partitions on many nodes, whose wishes come true at once."""
 
-    def __init__(self, policy=None, level=levels.NEWEST, term=2, nodes=24):
+    def __init__(self, policy="auto", term=2, nodes=24):
         self.roster, self.now, self._layouts = roster_of(nodes), 0.0, [Layout(), Layout()]
-        self._view = SimpleNamespace(level=level, settings=SimpleNamespace(partitions=2), documents={})
+        self._view = SimpleNamespace(settings=SimpleNamespace(partitions=2), documents={})
         self._view.layout, self._view.tenure = self._layouts.__getitem__, SimpleNamespace(term=term)
         self._spreader = Spreader(self._view, self.roster, policy)
         self.slow, self.full, self.reliefs, self.refused = set(), set(), 0, {}
-
-    def finish_upgrade(self):
-        self._view.level = levels.NEWEST
 
     def run(self, seconds, *cores, with_room=24):
         """Takes what each partition costs, and gives how many logs each then has."""
@@ -163,16 +159,9 @@ def test_a_new_cluster_spreads_a_flood_at_once():
     assert Story(term=1).run(3, 3, 0.1)[0] >= 8
 
 
-def test_an_upgraded_cluster_spreads_by_default_once_the_upgrade_is_finished():
-    story = Story(level=6)
-    assert story.run(60, 3, 0.1) == [1, 1]
-    story.finish_upgrade()
-    assert story.run(3, 3, 0.1) == [9, 1]
-
-
-@pytest.mark.parametrize(("policy", "level", "logs"), [("auto", 6, 9), (0, 7, 1)])
-def test_an_operators_policy_holds_at_any_level(policy, level, logs):
-    assert Story(policy, level).run(60, 3, 0.1) == [logs, 1]
+@pytest.mark.parametrize(("policy", "logs"), [("auto", 9), (0, 1)])
+def test_an_operators_policy_holds(policy, logs):
+    assert Story(policy).run(60, 3, 0.1) == [logs, 1]
 
 
 def test_senders_that_catch_up_after_each_handover_for_lost_time_cause_no_spreading(story):

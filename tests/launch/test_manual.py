@@ -116,7 +116,7 @@ def test_growing_and_shrinking_keep_prometheuss_targets_current(fleet: Fleet):
 
 def test_the_upgrades_checklist_keeps_every_count(fleet: Fleet):
     before = fleet.counts()
-    _, restart, finish = steps("upgrading.md", "From 0.6.0")
+    _, restart, finish = steps("upgrading.md", "From 0.7.0")
     for name in FIRST:
         fleet.run(restart, on=(name,))
     assert "upgrade is finished" in fleet.run(finish)

@@ -10,7 +10,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from kestrel import levels
 from kestrel.loading import loader
 from tests.loading.test_sources import HEADER, load  # noqa: F401
 from tests.upgrade.conftest import install
@@ -58,7 +57,7 @@ def test_this_release_and_the_previous_take_turns_at_a_source_that_they_read_dif
             pq.write_table(table.set_column(4, "cost", table["cost"].cast(pa.float32())), name)
         return name, "--set", "type=click", "--map", "spent=cost"
 
-    old = [install(levels.PREVIOUS), "-m", "kestrel", "import", "--make-ids", "--source", load.name]
+    old = [install("0.6.0"), "-m", "kestrel", "import", "--make-ids", "--source", load.name]
     subprocess.run([*old, *write(2)], check=True)
     assert "Nothing was sent" in load.run(*write(3, ("floor", "price")))
     assert not (load.run(*write(2)) or load.run(*write(3), "--null", "NA", "--amount", "bid=Win Price"))

@@ -98,12 +98,11 @@ async def test_sources_from_before_level_7_are_copied_to_every_partition(monkeyp
     new = source(b"b", [(1, 10, 20)])
     new = replace(new, fingerprint=replace(new.fingerprint, flags={BEGUN_WITH_COPIES: b""}))
     values = {"old": registry.encode(source(b"a", [(1, 10, 20)])), "new": registry.encode(new), "\0file 1": b"?"}
-    timeline, given = SimpleNamespace(level=6, sources=values, settings=SimpleNamespace(partitions=3)), {}
+    timeline, given = SimpleNamespace(sources=values, settings=SimpleNamespace(partitions=3)), {}
     node, duty = SimpleNamespace(leading=lambda _: SimpleNamespace(timeline=timeline)), stored.OldSources()
     monkeypatch.setattr(stored.serving, "ask_leader", ask_leader)
-    for timeline.level, expected in (6, {}), (7, {1: ["old"], 2: ["old"]}):
-        await duty.work(node, None)
-        assert given == expected
+    await duty.work(node, None)
+    assert given == {1: ["old"], 2: ["old"]}
 
 
 def test_an_import_sends_nothing_to_a_cluster_that_was_restored_meanwhile(start_cluster, tmp_path, monkeypatch, capsys):

@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from kestrel.counting.epoch import Epoch, FineSum
 from kestrel.counting.personal import is_personal
@@ -17,9 +18,9 @@ MINUTE = 30_000_000
 FROM = MINUTE * 60_000
 
 
-def order(orders, began, level=7, **body):
+def order(orders, began, **body):
     new = msgspec.convert(body, NewEpoch)
-    orders.append(draft(new, orders, [Beginnings(0, began)], None, new.measures if new.edits else None, level))
+    orders.append(draft(new, orders, [Beginnings(0, began)], None, new.measures if new.edits else None))
 
 
 def test_editing_one_sum_in_history_keeps_each_minutes_others():
@@ -57,7 +58,8 @@ def test_an_overtaken_replay_of_rules_does_not_bring_back_a_sum_that_was_correct
 
 def test_a_sum_keeps_its_six_places_until_an_order_names_it():
     orders = [FIRST]
-    order(orders, {}, level=6, sums={"impression": "price"})
+    order(orders, {}, sums={"impression": "price"})
+    orders[-1] = replace(orders[-1], epoch=replace(orders[-1].epoch, sums={"impression": "price"}))  # As 0.6.0 did.
     assert b'"sums":{"impression":"price"}' in msgspec.json.encode(orders[-1])
     order(orders, {2: MINUTE}, edit_sums={"click": "price"}, replay_from=FROM)
     assert orders[-1].epoch.sums == {"impression": "price", "click": FineSum("price")}

@@ -35,24 +35,10 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     releases = {each["name"]: each["release"] for each in status["nodes"]}
     assert (status["level"], releases) == (
         levels.PREVIOUS,
-        {"n0": levels.RELEASE} | dict.fromkeys(("n1", "n2", "n3"), "0.6.0"),
+        {"n0": levels.RELEASE} | dict.fromkeys(("n1", "n2", "n3"), "0.7.0"),
     )
     assert "n1, n2, n3" in unfinished(cluster, 0) and "n1, n2, n3" in refusal(cluster)
     assert b"kestrel_upgrade_unfinished 1.0" in cluster.get("/metrics", node=0).body
-    for n in range(8):  # Most have a leader of the earlier release.
-        reply = cluster.request("PUT", f"/v1/advertisers/a{n}/rates", {"currency": "USD", "budgets": {"day": "1"}})
-        assert reply.status == 409 and b"finish-upgrade" in reply.body
-
-    minute = f"from={(start := event('')['time'] // 60_000 * 60_000)}&to={start + 60_000}"
-    for target in (
-        "counts?all=true",
-        "counts?advertiser=a&view=v&where=f:1",
-        "breakdown?by=country",
-        "breakdown?by=ip&step=day",
-    ):
-        assert "needs level 7" in cluster.get(f"/v1/{target}&{minute}", node=0).json()["detail"]
-    assert cluster.get(f"/v1/breakdown?by=publisher&{minute}", node=0).status == 200
-    assert "needs level 7" in cluster.post("/v1/tokens", {"kind": "reader"}, node=0).json()["detail"]
 
     switch(cluster, 1, sys.executable)
     switch(cluster, 2, sys.executable)
@@ -68,8 +54,8 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n3", node=0).status == 200, "its removal")
     finish = [*clusters.KESTREL, "cluster", "finish-upgrade", "--dir", cluster.dir]
     for _ in range(2):
-        assert "level 7" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert cluster.status(1)["level"] == 7 and not unfinished(cluster, 1)
+        assert "level 8" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert cluster.status(1)["level"] == 8 and not unfinished(cluster, 1)
     assert b"kestrel_upgrade_unfinished 0.0" in cluster.get("/metrics", node=0).body
 
     cluster.resume(spare)
@@ -77,7 +63,7 @@ def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes
     cluster.kill(spare, 2)
     assert "newer Kestrel" in refused_start(cluster, 2, previous)
     cluster.wipe(2)
-    assert "needs Kestrel 0.7.0" in refused_start(cluster, 2, previous)
+    assert "needs Kestrel 0.8.0" in refused_start(cluster, 2, previous)
     cluster.restart(2)
     cluster.wait_healthy()
     assert cluster.send([event("afterwards")]).status == 200

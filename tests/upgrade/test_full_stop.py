@@ -75,7 +75,7 @@ def start_all(cluster, *command):
 def take_over(cluster):
     cluster.cut_power(0, 1, 2)
     start_all(cluster, sys.executable, "-m", "kestrel")
-    wait_until(lambda: {each["level"] for each in cluster.status()["nodes"]} == {levels.PREVIOUS}, "level 6")
+    wait_until(lambda: {each["level"] for each in cluster.status()["nodes"]} == {levels.PREVIOUS}, "level 7")
 
 
 def finish(cluster, sender):
@@ -87,7 +87,7 @@ def finish(cluster, sender):
 
 @pytest.mark.parametrize(
     ("release", "store"),
-    [("0.1.0", "etcd"), ("0.3.0", "etcd"), ("0.4.0", "etcd"), ("0.4.0", "sqlite"), ("0.5.0", "sqlite")],
+    [*((each, "etcd") for each in ("0.1.0", "0.3.0", "0.4.0", "0.6.0")), ("0.4.0", "sqlite"), ("0.5.0", "sqlite")],
     indirect=["store"],
 )
 def test_an_old_cluster_is_taken_over_only_once_it_has_stopped_and_keeps_its_tail(start_cluster, release, store):
@@ -105,9 +105,9 @@ def test_an_old_cluster_is_taken_over_only_once_it_has_stopped_and_keeps_its_tai
     sender.check()
 
     cluster.kill(2)
-    assert ("needs Kestrel 0.6.0" if release < "0.4.0" else "newer Kestrel") in refused_start(cluster, 2, old)
+    assert ("needs Kestrel 0.7.0" if release < "0.4.0" else "newer Kestrel") in refused_start(cluster, 2, old)
     cluster.wipe(2)
-    assert "needs Kestrel 0.6.0" in refused_start(cluster, 2, old)
+    assert "needs Kestrel 0.7.0" in refused_start(cluster, 2, old)
     cluster.restart(2)
     cluster.wait_healthy()
     finish(cluster, sender)
@@ -122,7 +122,7 @@ def test_old_nodes_that_were_paused_during_the_takeover_lose_nothing(start_clust
     cluster.pause(0, 1)
     cluster.nodes[2]["command"][0] = sys.executable
     cluster.restart(2)
-    wait_until(lambda: b"0.6.0" in (cluster.node_dir(2) / "identity").read_bytes(), "the cluster's level to rise")
+    wait_until(lambda: b"0.7.0" in (cluster.node_dir(2) / "identity").read_bytes(), "the cluster's level to rise")
     cluster.resume(0, 1)
     # Whatever they confirm from now on must be kept. The rest is sent again, as by an ad server.
     late, unconfirmed = [event(f"late{n}", name) for n, name in enumerate(story.ADVERTISERS)], []

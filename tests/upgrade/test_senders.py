@@ -29,7 +29,7 @@ def test_senders_of_both_releases_through_an_upgrade(previous, start_cluster, tm
             for node in range(3):
                 switch(cluster, node, sys.executable)
             early = acknowledge(cluster, "early")
-            assert cluster.post("/v1/marks", {"marks": [early]}).json() == {"marks": ["unknown"]}
+            assert cluster.post("/v1/marks", {"marks": [early]}).json() == {"marks": ["kept"]}
             assert cluster.cli("cluster", "finish-upgrade").returncode == 0
             assert verdicts(cluster, early, acknowledge(cluster, "late")) == ["kept", "kept"]
         with client.sender(queue_dir=queue) as later:

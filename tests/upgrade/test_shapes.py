@@ -20,19 +20,15 @@ from kestrel.timeline import checkpoint
 from kestrel.timeline.records import Expire, Level, Record, decode_record, encode_record, readable
 from kestrel.timeline.timeline import Timeline
 
-RETIRED_TOPICS = {"SearchIds", "FindCampaigns", "FindMatches", "AskUnfinished"}
-"""The previous release sends the first two only below level 6. Without the third, its import stops before it sends.
-
-It takes a node without the last for one that has no partial copy.
-"""
+RETIRED_TOPICS = {}
+"""Why the previous release does without each."""
 CHANGED_STRUCTS = {
-    "ReadPage": "It lost `as_marks`, which was true only below level 6.",
-    "Token": "The kinds `reader` and `agency` are issued only from level 7 on.",
+    "Sealing": "It lost `packs_views`, which the previous release never reads.",
+    "CountShares": "It lost `in_pieces`, likewise.",
 }
 """Why the previous release still reads each, and writes what this one reads."""
 NEW_FORMATS = {
-    "cluster.identity.FOLDER_FORMAT = 5": "`claim_folder` writes the format of the cluster's level.",
-    "storage.wal.format.MARK_VERSION = 2": "It is written at level 6, since 0.6.0 ignores a mark's version.",
+    "cluster.identity.FOLDER_FORMAT = 6": "`claim_folder` writes the format of the cluster's level.",
 }
 """What keeps each from the previous release, or why that reads it rightly."""
 
@@ -97,45 +93,45 @@ def test_no_part_of_a_record_drops_an_unknown_field():
 class Sparse(Struct, omit_defaults=True):
     required: int
     flag: bool = True
-    added: Annotated[bool, levels.Since(7)] = False
+    added: Annotated[bool, levels.Since(8)] = False
     count: int = 0
 
 
 class Tagged(Struct, array_like=True, tag=7):
     required: int
-    added: Annotated[int, levels.Since(7)] = 0
+    added: Annotated[int, levels.Since(8)] = 0
 
 
 @pytest.mark.parametrize("value", [Sparse(0, False), Tagged(0)])
 def test_trimming_keeps_all_that_is_not_new(value):
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(levels.trimmed(value, 6)), type=type(value)) == value
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(levels.trimmed(value, 7)), type=type(value)) == value
 
 
 class Widened(Struct):
     old: int = 0
-    added: Annotated[list[int], levels.Since(7)] = []
+    added: Annotated[list[int], levels.Since(8)] = []
 
 
 class Holder(Struct):
     parts: dict[str, tuple[Widened, ...]]
-    hint: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    hint: Annotated[bool, levels.Since(8, ignorable=True)] = False
 
 
 def test_a_new_field_is_refused_below_its_level_at_any_depth_unless_it_has_its_default():
-    assert not levels.novelty(Holder({"a": (Widened(1),)}), 6)
-    assert readable(Expire(1), 6) and readable(Level(levels.NEWEST), 6)
-    with pytest.raises(Conflict, match=r"Widened\.added needs level 7.*kestrel cluster finish-upgrade"):
-        readable(Holder({"a": (Widened(added=[1]),)}), 6)
+    assert not levels.novelty(Holder({"a": (Widened(1),)}), 7)
+    assert readable(Expire(1), 7) and readable(Level(levels.NEWEST), 7)
+    with pytest.raises(Conflict, match=r"Widened\.added needs level 8.*kestrel cluster finish-upgrade"):
+        readable(Holder({"a": (Widened(added=[1]),)}), 7)
     with pytest.raises(Conflict, match=r"Holder\.hint"):
-        readable(Holder({}, hint=True), 6)
+        readable(Holder({}, hint=True), 7)
 
 
 def test_a_message_that_an_older_node_would_misread_is_reported(caplog):
-    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 7)
-    codec.for_peer(Holder({"a": (Widened(1),)}, hint=True), 6)
+    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 8)
+    codec.for_peer(Holder({"a": (Widened(1),)}, hint=True), 7)
     assert not caplog.text
-    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 6)
-    assert "Widened.added was sent to a node of level 6" in caplog.text
+    codec.for_peer(Holder({"a": (Widened(added=[1]),)}), 7)
+    assert "Widened.added was sent to a node of level 7" in caplog.text
 
 
 def test_a_request_leaves_out_unused_new_fields_while_the_peers_level_is_unknown():
@@ -144,14 +140,14 @@ def test_a_request_leaves_out_unused_new_fields_while_the_peers_level_is_unknown
 
 
 class WiderTimeline(Timeline):
-    added: Annotated[int, levels.Since(7)] = 0
+    added: Annotated[int, levels.Since(8)] = 0
 
 
 def test_a_checkpoint_has_a_new_field_only_from_its_level_on():
-    assert "added" not in msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 6)))
-    assert msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 7, added=1)))["added"] == 1
+    assert "added" not in msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 7)))
+    assert msgspec.msgpack.decode(checkpoint.encode(WiderTimeline(Settings(), 8, added=1)))["added"] == 1
     with pytest.raises(Damaged, match=r"WiderTimeline\.added"):
-        checkpoint.encode(WiderTimeline(Settings(), 6, added=1))
+        checkpoint.encode(WiderTimeline(Settings(), 7, added=1))
 
 
 def test_a_level_rises_once_and_an_unknown_one_stops_the_replica():

@@ -1,4 +1,4 @@
-"""This release and the real 0.6.0 read each other's logs, checkpoints, files and messages of spread partitions."""
+"""This release and the real 0.7.0 read each other's logs, checkpoints, files and messages of spread partitions."""
 
 import sys
 

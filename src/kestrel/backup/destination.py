@@ -20,7 +20,7 @@ from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-FORMATS = {4: 3, 5: 4, 6: 5, 7: 6}
+FORMATS = {4: 3, 5: 4, 6: 5, 7: 6, 8: 7}
 """By the cluster's level, so that the previous release can restore a backup that was taken during an upgrade.
 
 Format 2 records the definition of epoch 1. Each later one has fields that the releases before it would ignore.

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.backup import journal
 from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal
@@ -41,7 +40,6 @@ _PAGE_BYTES = 4 * MIB
 _NAMED = 20
 
 
-@levels.since(7)
 @topic(0x4C19A6E2)
 class ReadJournal(Struct, frozen=True):
     """To the first partition's leader. Answered with a `Page` of the documents whose keys have these prefixes."""
@@ -57,7 +55,6 @@ class Page(Struct, frozen=True):
     next: str | None
 
 
-@levels.since(7)
 @topic(0xB83E5D07)
 class ApplyJournal(Struct, frozen=True):
     """The partition takes that cluster's later rates and invoices, and these lists. Answered with `Applied`."""

@@ -10,7 +10,6 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.backup import revoking
 from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
@@ -56,7 +55,6 @@ def install(node: Host) -> None:
 async def _begin(node: Host, request: Request) -> Response:
     begin = request.json(Begin)
     await revoking.check_request(begin)
-    levels.require(node.view.level, "a restore", 7)
     if begin.settings != node.view.settings:
         raise Conflict(
             "the backup was counted under other settings than this cluster's; "

@@ -36,7 +36,7 @@ class Shared(Struct, frozen=True):
     """By id, the issuer of each token that doesn't name it."""
     retired: tuple[str, ...] = ()
     """The fingerprints of former secrets."""
-    agencies: Annotated[dict[str, tuple[str, ...]], levels.Since(7)] = {}
+    agencies: dict[str, tuple[str, ...]] = {}
     """By the id of each agency's token, its advertisers."""
 
 
@@ -69,7 +69,7 @@ class Begin(Struct, frozen=True):
     overtaken: tuple[BackupId, ...] = ()
     """The backups that the same command began with, and whose files an update has deleted."""
     retired: Annotated[tuple[Fingerprint, ...], Meta(max_length=10_000)] = ()
-    agencies: Annotated[dict[TokenId, tuple[str, ...]], levels.Since(7)] = {}
+    agencies: dict[TokenId, tuple[str, ...]] = {}
 
 
 class Begun(Struct, frozen=True):

@@ -255,7 +255,7 @@ def _final_count(value: bytes) -> Count:
 
 
 def period_id(partition: int, advertiser: str, start: int, end: int) -> str:
-    """How the id of the period's invoice begins. Below level 7 it is the whole id.
+    """How the id of the period's invoice begins. Before release 0.7.0 it was the whole id.
 
     It names the partition, so that the invoice can be found without a search.
     """
@@ -263,7 +263,7 @@ def period_id(partition: int, advertiser: str, start: int, end: int) -> str:
     return f"{INVOICE}{partition}-{digest}"
 
 
-def invoice_id(partition: int, advertiser: str, invoice: Invoice, level: int) -> str:
+def invoice_id(partition: int, advertiser: str, invoice: Invoice) -> str:
     """It is also the invoice's key in the books.
 
     It ends in a digest of what the invoice bills. So a log that has lost an invoice, in whichever way, can't give
@@ -271,8 +271,6 @@ def invoice_id(partition: int, advertiser: str, invoice: Invoice, level: int) ->
     """
     # No period that can be invoiced is empty, so an invoice that only adjusts shares its beginning with no other.
     period = (invoice.number, invoice.number) if invoice.only_adjusts else invoice.period
-    if level < 7:
-        return period_id(partition, advertiser, *period)
     credited = [(each.id, each.amount) for each in invoice.credits]
     charges = [(charge.period, charge.lines) for charge in (invoice.charge, *invoice.adjustments)]
     less = [*(each.overdelivery for each in (invoice.charge, *invoice.adjustments)), credited]

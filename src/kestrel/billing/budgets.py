@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing.books import View
 from kestrel.billing.caps import NO_LIMITS, OWN, Limits, Terms, day_of
 from kestrel.billing.edits import RatesEdit
@@ -178,12 +178,11 @@ class Order(NamedTuple):
 
 
 def revise_budgets(
-    before: Plan | None, tariff: Tariff, orders: Sequence[Order], by: Author | None, now: int, floor: int, level: int
+    before: Plan | None, tariff: Tariff, orders: Sequence[Order], by: Author | None, now: int, floor: int
 ) -> dict[str, bytes]:
     """The entries that set these budgets. `tariff` has the prices of the same request."""
     if not before and not any(text or order.is_dated for order in orders for text in order.named.values()):
         return {}
-    levels.require(level, "a budget", 7)
     changes, entries = [*before.changes] if before else [], {}
     stored = Plan(changes, tariff)  # Enough for `_changed`: of several orders, each has a date of its own.
     for order in sorted(orders, key=lambda order: order.start):

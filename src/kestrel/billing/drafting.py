@@ -70,7 +70,6 @@ class Pricing(Struct, frozen=True):
     floor: int
     if_done: bool = False
     types: tuple[str, ...] = BUILT_IN_TYPES
-    level: int = 7
 
 
 class Drafting(Struct, frozen=True):
@@ -167,7 +166,7 @@ def _budget_entries(
     store: FileStore, job: Pricing, tariff: Tariff | None, prices: Mapping[str, bytes], orders: list[budgets.Order]
 ) -> dict[str, bytes]:
     before = budgets.read_plan(store, job.books, tariff) if tariff else None
-    return budgets.revise_budgets(before, with_entries(tariff, prices), orders, job.by, job.now, job.floor, job.level)
+    return budgets.revise_budgets(before, with_entries(tariff, prices), orders, job.by, job.now, job.floor)
 
 
 def _done(

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import leader, relay
 from kestrel.billing.books import Period, no_such_invoice, partition_in
 from kestrel.billing.credits import NewCredit
@@ -98,10 +98,6 @@ async def _write_rates(
                     return relay.reply(node, await _write_once(node, write, repeat))
                 except leader.BooksChanged:
                     pass
-                except Invalid as error:  # Only the leader decodes the body, and it may run the earlier release.
-                    if "unknown field `budgets`" in str(error):
-                        levels.require(node.view.level, "a budget", 7)
-                    raise
     raise leader.contended(advertiser)
 
 
@@ -123,7 +119,6 @@ async def _write_once(node: Host, write: leader.SetRates, repeat: bool) -> relay
 
 async def _post_credit(node: Host, request: Request) -> Reply:
     (credit := request.json(NewCredit)).check()
-    levels.require(node.view.level, "a credit", 7)
     partition, by = _partition_of(node, request.advertiser), await author_of(node.view, request)
     return await _ask(
         node, partition, leader.PostCredit(partition, request.advertiser, credit, by, sees_authors(request))
@@ -133,7 +128,6 @@ async def _post_credit(node: Host, request: Request) -> Reply:
 async def _list_credits(node: Host, request: Request) -> Reply:
     if request.token and request.token.kind not in (Kind.ADMIN, Kind.FINANCE):
         raise Forbidden("credits need a finance or admin token")
-    levels.require(node.view.level, "a credit", 7)
     partition = _partition_of(node, request.advertiser)
     return await _ask(node, partition, leader.ListCredits(partition, request.advertiser, sees_authors(request)))
 

@@ -4,13 +4,11 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
-from typing import Annotated
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
@@ -47,9 +45,9 @@ class Change(Struct):
     currency: str | None
     amount: str | None
     types: dict[str, TypeUsage] | UnsetType = UNSET
-    unrounded: Annotated[str | UnsetType, levels.Since(7, ignorable=True)] = UNSET
+    unrounded: str | UnsetType = UNSET
     """The amount. A preview's total is rounded once, or many small changes would add up to nothing."""
-    billed: Annotated[str | UnsetType, levels.Since(7)] = UNSET
+    billed: str | UnsetType = UNSET
     """The change in what is billed, if the advertiser has budgets. Unrounded until it is shown."""
 
     @classmethod

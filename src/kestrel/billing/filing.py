@@ -117,7 +117,7 @@ def file_books(store: FileStore, job: Filing) -> Filed:
     billed = read_billed(store, job.volumes, new, timeline.settled - budgets.REACH)
     traffic = Traffic(store, job.blocks, timeline.schedule)
     history = balances.History.of(timeline, job.blocks)
-    is_recent = timeline.level >= 7 and budgets.is_kept_for_all(job.until, timeline.time)
+    is_recent = budgets.is_kept_for_all(job.until, timeline.time)
     for advertiser, books in sorted(job.books.items()):
         if RATES_KEY in books.unfiled:
             own = billed.get(advertiser, [])

@@ -10,13 +10,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import documents, drafting, evidence, verifying
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
@@ -120,9 +120,9 @@ class Show(Struct, frozen=True):
     owner: str | None
     """Look only in this advertiser's books."""
     shows_author: bool
-    among: Annotated[tuple[str, ...] | None, levels.Since(7)] = None
+    among: tuple[str, ...] | None = None
     """It must belong to one of these advertisers."""
-    type_amounts: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    type_amounts: bool = False
 
 
 @topic(0x7E0BB7CD)
@@ -139,7 +139,6 @@ class ReadEvidence(Struct, frozen=True):
     cursor: evidence.Cursor | None
 
 
-@levels.since(7)
 @topic(0x4C1E7A93)
 class PostCredit(Struct, frozen=True):
     partition: int
@@ -149,7 +148,6 @@ class PostCredit(Struct, frozen=True):
     shows_author: bool
 
 
-@levels.since(7)
 @topic(0x91B3D25E)
 class ListCredits(Struct, frozen=True):
     partition: int
@@ -201,7 +199,7 @@ class Clerk:
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             now, floor = _now(partition), timeline.counts_floor
             pricing = drafting.Pricing(request.partition, books, request.by, now, is_sure, floor)
-            pricing = replace(pricing, if_done=request.if_done, types=all_types(timeline.change), level=timeline.level)
+            pricing = replace(pricing, if_done=request.if_done, types=all_types(timeline.change))
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = lane_of(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)
@@ -213,7 +211,6 @@ class Clerk:
 
     async def post_credit(self, request: PostCredit) -> Document:
         partition = await source.confirmed(self._node, request.partition)
-        levels.require(partition.timeline.level, "a credit", 7)
 
         async def attempt() -> Booking | None:
             books, floor = View.of(partition.timeline, request.advertiser), partition.timeline.counts_floor

@@ -180,7 +180,7 @@ def draft(
 
     def add(adjustments: tuple[Charge, ...], last: Revision) -> None:
         invoice = compose(Charge(start, start, (), ()), adjustments, None, last)
-        drafts[invoice_id(subject.partition, subject.advertiser, invoice, timeline.level)] = invoice
+        drafts[invoice_id(subject.partition, subject.advertiser, invoice)] = invoice
 
     for batch in batches:
         newest = batch[-1]
@@ -199,7 +199,7 @@ def draft(
         raise Invalid(f"the invoice's lines would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
     invoice = compose(charge, own, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
     invoice = replace(invoice, carried_until=subject.carried_until, recountable=start >= timeline.floor)
-    return drafts | {invoice_id(subject.partition, subject.advertiser, invoice, timeline.level): invoice}
+    return drafts | {invoice_id(subject.partition, subject.advertiser, invoice): invoice}
 
 
 def _batches(adjustments: Iterable[Charge]) -> list[tuple[Charge, ...]]:

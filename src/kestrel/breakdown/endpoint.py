@@ -7,11 +7,11 @@ from functools import partial
 
 import msgspec
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.breakdown import leader, reach, tasks
 from kestrel.breakdown.gather import Breakdown, named_in, needs_scan
 from kestrel.breakdown.host import Host
-from kestrel.breakdown.messages import FIELDS, Question, Task
+from kestrel.breakdown.messages import Question, Task
 from kestrel.breakdown.names import canonical, check_for_reader
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.messages import JSON, Download, Reply, Request, Response, problem
@@ -44,8 +44,6 @@ class _Endpoint:
         question, csv = question_of(request), request.choice("format", "json", "csv") == "csv"
         if is_readers := request.token is not None and request.token.kind == Kind.READER:
             check_for_reader(named_in(question))
-        if new := [*({*question.by} - {*FIELDS}), *request.query.keys() & {"where", "step", "distinct"}]:
-            levels.require(self._node.view.level, f"a breakdown with {new[0]!r}", 7)
         breakdown = Breakdown(self._node, question, is_readers)
         if not request.flag("progress"):
             kind = "text/csv; charset=utf-8" if csv else JSON

@@ -2,12 +2,11 @@
 
 import asyncio
 from itertools import pairwise
-from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.breakdown.from_counts import Subtotal, add_up, largest, most_events
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
@@ -48,7 +47,7 @@ class Plan(Struct, frozen=True):
     schedule: list[tuple[int, Epoch]]
     through: int
     tasks: list[Range]
-    viewed: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
+    viewed: tuple[str, ...] = ()
     """The fields of all its views."""
 
 

@@ -1,10 +1,8 @@
 """What a breakdown's gateway, the leaders and the workers tell each other."""
 
-from typing import Annotated
-
 from msgspec import Struct
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.counting.epoch import Epoch
 from kestrel.serving.where import Where
 from kestrel.settings import Settings
@@ -22,11 +20,11 @@ class Question(Struct, frozen=True):
     top: int = 100
     advertiser: str | None = None
     campaign: str | None = None
-    where: Annotated[Where, levels.Since(7)] = ()
+    where: Where = ()
     """Its names are canonical. Those of `by` are as they were written."""
-    edges: Annotated[tuple[int, ...], levels.Since(7)] = ()
+    edges: tuple[int, ...] = ()
     """Those of the windows, if it has a step."""
-    counts_users: Annotated[bool, levels.Since(7)] = False
+    counts_users: bool = False
 
 
 class Pass(Struct, frozen=True):
@@ -37,9 +35,9 @@ class Pass(Struct, frozen=True):
     most_bytes: int = limits.BREAKDOWN_FIRST_BYTES
     types_of: bytes | None = None
     """The rows that the answer lists. If it has these, the pass only finds `Found.types`."""
-    cells_of: Annotated[bytes | None, levels.Since(7)] = None
+    cells_of: bytes | None = None
     """The same rows. If it has these, the pass finds rows and types whose keys are cells, or else `users`."""
-    users: Annotated[tuple[int, int] | None, levels.Since(7)] = None
+    users: tuple[int, int] | None = None
     """The slices whose users are wanted."""
 
 
@@ -54,7 +52,7 @@ class Found(Struct, frozen=True):
     """The size of a row, on average, where there were too many."""
     types: bytes | None = None
     """Set if there are added or summed types. See `types.py`."""
-    users: Annotated[tuple[bytes, ...], levels.Since(7)] = ()
+    users: tuple[bytes, ...] = ()
     """The pairs of each slice. It may end before the wanted ones do. See `users.py`."""
 
     @property

@@ -103,9 +103,9 @@ def configure(args: argparse.Namespace) -> NodeConfig:
     )
 
 
-def _spread_above() -> int | Literal["auto"] | None:
+def _spread_above() -> int | Literal["auto"]:
     if (text := os.environ.get("KESTREL_SPREAD_ABOVE", "").strip()) in ("auto", ""):
-        return "auto" if text else None
+        return "auto"
     if not (text.isdecimal() and len(text) < 10):
         raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use auto, 0 for never, or a number of events a second")
     return int(text)

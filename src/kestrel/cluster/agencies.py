@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.cluster.issued import STORE_PATIENCE_S
 from kestrel.cluster.records import AGENCIES
 from kestrel.cluster.view import ClusterView
@@ -22,7 +22,6 @@ class _Record(Struct, frozen=True):
     advertisers: Clients
 
 
-@levels.since(7)
 @topic(0x4E1B7A93)
 class AskClients(Struct, frozen=True):
     """A serving process asks its node. The reply is `find`'s."""

@@ -101,14 +101,13 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     traffic. A fixed 4 MiB/s left freshness as without a replay, at a fifth of the speed. It suits only one disk and
     load: use it for disks that another program shares, or to keep within a quota. See `journal/pacing.md`.
     """
-    spread_above: int | Literal["auto"] | None = None
+    spread_above: int | Literal["auto"] = "auto"
     """While this node coordinates, a partition gets more logs once each takes more events a second. 0 never does that,
-    and "auto" goes by the CPU time of its leaders. None means "auto", but 0 until an upgrade to level 7 is finished.
+    and "auto" goes by the CPU time of its leaders.
 
-    "auto" lets a large advertiser spread during an upgrade too. It is not the default, since a coordinator of 0.6.0
-    would gather what a new one had spread: set it if the old nodes have it as well. A number spreads a load that is too
-    light to keep a leader busy, but ignores what events cost, so it is for trials. 0 avoids every resize that nobody
-    ordered, and leaves a surge to an operator. See `journal/growing-with-no-operator.md` and `spreading-by-load.md`.
+    A number spreads a load that is too light to keep a leader busy, but ignores what events cost, so it is for trials.
+    0 avoids every resize that nobody ordered, and leaves a surge to an operator.
+    See `journal/growing-with-no-operator.md` and `spreading-by-load.md`.
     """
 
     def __post_init__(self) -> None:

@@ -32,7 +32,7 @@ FILE_NAME = "identity"
 PLACE_NAME = "place"
 _SPARE_NAMES = 3
 _DAMAGE = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
-FOLDER_FORMATS = {4: 2, 5: 3, 6: 4, 7: 5}
+FOLDER_FORMATS = {4: 2, 5: 3, 6: 4, 7: 5, 8: 6}
 """Of a node's folder as a whole, at each level. A release refuses a format that it doesn't know."""
 FOLDER_FORMAT = FOLDER_FORMATS[levels.NEWEST]
 

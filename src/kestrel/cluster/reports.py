@@ -1,7 +1,5 @@
 """What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
 
-from typing import Annotated
-
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -136,5 +134,5 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     """Its loop and its cores could take more work."""
     refused_bytes_per_s: dict[int, int] = {}
     """By log, what its gateway has just refused."""
-    recent_work_us: Annotated[int, levels.Since(7, ignorable=True)] = 0
+    recent_work_us: int = 0
     """As `work_us`, with the time that it has lost in the last seconds."""

@@ -2,13 +2,12 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster import identity
 from kestrel.cluster.records import ROUTES, SHARED
 from kestrel.cluster.view import ClusterView
@@ -34,11 +33,11 @@ class Restore(Struct, frozen=True):
     """The id of the cluster that was backed up."""
     ancestors: tuple[str, ...] = ()
     """Those that it had been restored from, the latest first."""
-    namespace: Annotated[str, levels.Since(7)] = ""
+    namespace: str = ""
     """Where the backed-up cluster kept its metadata."""
-    notes: Annotated[tuple[str, ...], levels.Since(7)] = ()
+    notes: tuple[str, ...] = ()
     """For the operator: what was found of the later orders."""
-    probation: Annotated[Probation | None, levels.Since(7)] = None
+    probation: Probation | None = None
     """Set from the end of the restore until an operator confirms it."""
 
     @property

@@ -11,7 +11,7 @@ from kestrel.cluster.unreached import Knock
 from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
 from kestrel.control.messages import AskCheckIn, CheckIn, TryStore
-from kestrel.errors import KestrelError, Unreachable
+from kestrel.errors import KestrelError
 from kestrel.files.rereading import RereadLog
 from kestrel.files.shortfall import TakeCensus
 from kestrel.log.route import Route
@@ -105,8 +105,6 @@ async def _of_links_to_store(network: Network, routes: Iterable[Route]) -> list[
     async def ask(name: str) -> str:
         try:
             problem = await network.call(name, TryStore(), str, _WRITE_S)
-        except Unreachable:  # It has just answered, so it runs an earlier release.
-            return ""
         except KestrelError as error:
             problem = str(error)
         return problem and f"node {name} can't write to the metadata store: {problem}"

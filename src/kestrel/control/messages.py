@@ -4,7 +4,6 @@ from typing import Literal
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster.records import Member, Rotations
 from kestrel.cluster.reports import NodeReport
 from kestrel.files.placement import Move, Offer
@@ -95,7 +94,6 @@ class Homes(Struct, frozen=True):
     members: list[Member]
 
 
-@levels.since(7)
 @topic(0x3C94E7B1)
 class AskMoves(Struct, frozen=True):
     holders: list[str]

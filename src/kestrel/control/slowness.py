@@ -10,11 +10,10 @@ from dataclasses import dataclass
 from enum import StrEnum
 from itertools import islice
 from statistics import fmean, median_high, median_low
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.log.pace import Pace
 from kestrel.topics import topic
 
@@ -74,7 +73,7 @@ class Pong(Struct, frozen=True, array_like=True):
     """The longest that its event loop has lately kept a message waiting."""
     slow: bool
     wall_ms: int = 0
-    pace: Annotated[Pace | None, levels.Since(7, ignorable=True)] = None
+    pace: Pace | None = None
 
 
 class Tick(NamedTuple):

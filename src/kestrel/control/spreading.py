@@ -148,7 +148,7 @@ def most_logs(present: int, share_of_load: float, nodes: int, share_with_room: f
 class Spreader:
     """The coordinator's. `policy` is `NodeConfig.spread_above`."""
 
-    def __init__(self, view: ClusterView, roster: Roster, policy: int | Literal["auto"] | None) -> None:
+    def __init__(self, view: ClusterView, roster: Roster, policy: int | Literal["auto"]) -> None:
         self._view, self._roster, self._policy = view, roster, policy
         self._demands = defaultdict[int, Demand](Demand)
         self._offered = defaultdict[int, float](float)
@@ -167,9 +167,7 @@ class Spreader:
 
     @property
     def _above(self) -> int | None:
-        """None goes by load. Before an upgrade is finished, an older coordinator would undo the default's choices."""
-        if self._policy is None and self._view.level < 7:
-            return 0
+        """None goes by load."""
         return None if self._policy == "auto" else self._policy
 
     def leaders_reports(self, logs: Sequence[int]) -> list[PartitionReport] | None:

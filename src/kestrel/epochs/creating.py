@@ -80,7 +80,7 @@ async def _rules_to_edit(new: NewEpoch, earlier: list[Order], history: Sequence[
 async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     new = edited.new
     history = await _admit(node, new, earlier)
-    order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit, node.view.level)
+    order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit)
     past = (await asyncio.to_thread(rule_sets, order, earlier)).values()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
         if epoch.rules.custom or epoch.plugin:

@@ -124,7 +124,6 @@ def draft(
     history: Sequence[Beginnings],
     asked: Epoch | None = None,
     edit: Edit | None = None,
-    level: int = 7,
 ) -> Order:
     """`earlier` is every order so far, and `history` has an item for each partition if the order `needs_history`.
 
@@ -138,9 +137,7 @@ def draft(
         )
     asked = asked or (in_force if new.rules is None else Epoch(0, new.rules))
     definition = in_force.definition if new.definition is None else new.definition
-    measures = new.measures
-    if level >= 7:
-        measures, edit = measures.with_fine_sums(), edit and edit.with_fine_sums()
+    measures, edit = new.measures.with_fine_sums(), edit and edit.with_fine_sums()
     epoch = measures.measured(Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force)
     order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
     order = replace(order, keeps_rules=False)

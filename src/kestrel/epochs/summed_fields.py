@@ -15,7 +15,6 @@ import numpy as np
 import pyarrow.compute as pc
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.archive.scan import Reading, Selection, as_mask
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.fields import NamedFields
@@ -41,7 +40,6 @@ Found = dict[str, dict[str, bool]]
 """By type: the fields in which its events have an amount (true) or an object, which may hold one (false)."""
 
 
-@levels.since(7)
 @topic(0x6E1D40A7)
 class AskAmounts(Struct, frozen=True):
     partition: int
@@ -56,7 +54,7 @@ def install(node: Host) -> None:
 
 async def require_amounts(node: Host, sums: dict[str, str], start: int | None) -> None:
     """If a type's events have no field that could be meant, or there are no events, the field must be yet to come."""
-    if not sums or node.view.level < 7:
+    if not sums:
         return
     parts = await node.leaders.each(partial(AskAmounts, sums=sums, start=start), Found, ASK_S)
     for kind, field in sums.items():

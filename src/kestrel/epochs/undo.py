@@ -1,11 +1,9 @@
 """Which rules each minute of a partition had before some epoch. Pure."""
 
 from collections.abc import Sequence
-from typing import Annotated
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.epochs.orders import Order, Past
 from kestrel.errors import Conflict
 from kestrel.settings import END_OF_TIME
@@ -17,7 +15,7 @@ class Beginnings(Struct):
     """By epoch. One that was wholly replaced before this was recorded is missing."""
     enforced: dict[int, int] = {}
     """By epoch, where it took over the open windows. A replay doesn't move that."""
-    counted_until: Annotated[int, levels.Since(7, ignorable=True)] = 0
+    counted_until: int = 0
     """Where the last counts end that readers or invoices still need, and whose raw records have expired."""
 
 

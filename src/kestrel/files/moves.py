@@ -37,7 +37,7 @@ class Mover:
             del moves[name], self._began[name]
             self._catalog.changed[name] = None
         room = MOVES_AT_ONCE - len(moves)
-        if not room or self._node.view.level < 7 or self._partition.timeline.table.size() < LEAST_BYTES:
+        if not room or self._partition.timeline.table.size() < LEAST_BYTES:
             return
         offers = {offer.name: offer for node in self._crowded[:room] for offer in await self._offers_of(node, room)}
         ordered = sorted(offers.values(), key=lambda offer: offer.is_recent)

@@ -15,7 +15,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import (
     Damaged,
     KestrelError,
@@ -81,7 +80,6 @@ class ReadChunk(Struct, frozen=True):
     size: int = CHUNK_BYTES
 
 
-@levels.since(7)
 @topic(0x7D1E52A9)
 class ReadFiles(Struct, frozen=True):
     """For a repair. The reply has, by name, the bytes of those small files that are intact there."""
@@ -200,7 +198,7 @@ class Transfers:
         Alone, each would take five turns of a thread, a call and two syncs, which cost far more than its bytes.
         """
         sources, size = set(refs[0].holders) - {self._node.name}, sum(ref.size for ref in refs)
-        if not (sources and self._node.view.level >= 7 and self.has_room(size)):
+        if not (sources and self.has_room(size)):
             return set()
         await self.pace(Urgency.REPAIR, size)
         source, request = self._best_of(sources), ReadFiles(list(refs))

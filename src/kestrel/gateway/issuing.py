@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import levels, limits, times
+from kestrel import limits, times
 from kestrel.cluster import agencies, lineage, restore
 from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
@@ -34,9 +34,7 @@ def _claims(token: Token, view: ClusterView) -> dict[str, Any]:
     return claims | {"advertisers": agencies.known(view, token.id)} if token.kind == Kind.AGENCY else claims
 
 
-def _asked_clients(order: TokenRequest, level: int) -> agencies.Clients:
-    if order.kind in (Kind.READER, Kind.AGENCY):
-        levels.require(level, f"a token of the kind {order.kind}", 7)
+def _asked_clients(order: TokenRequest) -> agencies.Clients:
     if (order.kind == Kind.AGENCY) != (order.advertisers is not None):
         raise Invalid("an agency's token needs a list of advertisers, and the other kinds take none")
     return () if order.advertisers is None else agencies.checked(order.advertisers)
@@ -115,7 +113,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if asked and earliest < latest:
             raise Unavailable(times.UNCONFIRMED_CLOCK)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
-        clients = _asked_clients(order, view.level)
+        clients = _asked_clients(order)
         await restore.admit_offspring(view, issuer)
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)

@@ -62,7 +62,7 @@ class Marks:
         by_home = defaultdict[int, set[Claim]](set)
         for claim in (claim for own in claims if isinstance(own, list) for claim in own):
             by_home[home_of(claim.log)].add(claim)
-        asked = {home: self._ask(home, own) for home, own in by_home.items() if self._view.level >= 7}
+        asked = {home: self._ask(home, own) for home, own in by_home.items()}
         lost = {home: await asyncio.shield(answer) for home, answer in asked.items()}
 
         def verdict(own: list[Claim] | Verdict) -> Verdict:

@@ -6,12 +6,10 @@ Whoever leads partition 0 collects what they state, for the leaders that doubt a
 import asyncio
 from calendar import timegm
 from email.utils import parsedate_to_datetime
-from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster.leaders import Leaders
 from kestrel.errors import KestrelError
 from kestrel.log.logtime import LEAP_MS
@@ -28,7 +26,7 @@ class Stated(Struct, frozen=True):
     far_behind: bool = False
     alike: bool = False
     """Only refused senders set these two, since only they can hold a partition up."""
-    client_ms: Annotated[int, levels.Since(7, ignorable=True)] = 0
+    client_ms: int = 0
     """Of all the times that any clients have stated, the nearest to the gateway's."""
 
 

@@ -1,11 +1,9 @@
 """What replicas say to each other, and ask of the metadata store."""
 
 from enum import IntEnum
-from typing import Annotated
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.logtime import Face
 from kestrel.log.pace import Pace
@@ -71,8 +69,8 @@ class Ack(_Message, frozen=True):
     fitness: Fitness
     marked: bool = False
     """A restart may still find the mark of damage on its disk, so it must not be promoted yet."""
-    pace: Annotated[Pace | None, levels.Since(7, ignorable=True)] = None
-    saturated: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    pace: Pace | None = None
+    saturated: bool = False
     """Its machine has no cores to spare."""
 
 
@@ -120,7 +118,7 @@ class Handover(_Message, frozen=True):
 
     last: int
     """Where the leader stopped writing. A receiver that holds more knows that it has since given up waiting."""
-    is_slow: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    is_slow: bool = False
     """The cause is that the leader's loop loses time."""
 
 

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
-from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, Progress
@@ -90,8 +89,6 @@ class Replica:
         """Set by the host: its machine has no cores to spare."""
         self.pacing = Pacing()
         """Fed by the host."""
-        self.level: int = levels.PREVIOUS
-        """Set by the host during a takeover: the cluster's."""
         self.is_planned = False
         """Set by the host during a takeover: this is a stripe that is not known to have opened."""
         self.has_defect = False

@@ -1,11 +1,8 @@
 """Who holds a partition, and how far its log has come. These records live in the metadata store."""
 
 from operator import attrgetter
-from typing import Annotated
 
 from msgspec import Struct, field
-
-from kestrel import levels
 
 COPIES = 3
 _NODE = attrgetter("node")
@@ -65,7 +62,7 @@ class Route(Struct, frozen=True):
     """Rises by one with every change of this record."""
     loss: Loss | None = None
     """The latest one. Later terms carry it along, for replicas that return."""
-    relieved: Annotated[str, levels.Since(7)] = ""
+    relieved: str = ""
     """The leader before this term, if that handed over because its machine was slow."""
 
     @property

@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.ingest.stated_clocks import Stated, nearest_to_now
 from kestrel.log.logtime import HEARSAY_S, LEAP_MS, SENDERS_SILENT_S, ClockMonitor, Senders
@@ -36,7 +35,6 @@ class CompareSenders(Struct, frozen=True):
 
 
 @topic(0x5D1B7E46)
-@levels.since(7)
 class ConfirmTime(Struct, frozen=True):
     """Answered with whether a client has stated about this time, or one of the node's logs has reached it."""
 
@@ -89,8 +87,7 @@ async def _ask_for_confirmation(node: Node) -> None:
     async def ask(name: str, senders: list[Senders]) -> None:
         question = ConfirmTime(node.now().wall_ms)
         with contextlib.suppress(KestrelError):
-            # Below level 7, a gateway may not pass its clients' clocks on. Silence then has to count as consent.
-            if node.view.level < 7 or await node.network.call(name, question, bool, EVERY_S):
+            if await node.network.call(name, question, bool, EVERY_S):
                 for each in senders:
                     each.agreed_ms = question.time_ms
 

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.cluster import holds
 from kestrel.log.candidate import LEAST_SKIP
 from kestrel.partition.home import Home
@@ -28,7 +27,6 @@ class Claim(Struct, frozen=True, array_like=True, gc=False):
     """This very cluster signed the mark, at level 7. Only such a mark may raise an alarm."""
 
 
-@levels.since(7)
 @topic(0x5A1C83E9)
 class CheckClaims(Struct, frozen=True):
     """For the home's leader. Answered with the indexes of the claims whose events must be sent again."""

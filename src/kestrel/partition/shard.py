@@ -347,8 +347,6 @@ class Shard(ABC):
 
     def _poll_replica(self, now: Now) -> None:
         self._brief()
-        if self.replica.candidate:
-            self.replica.level = self.node.view.level
         self.replica.poll(now)
         self.seen_synced = self.log.synced
         self._review_early(now)
@@ -474,7 +472,7 @@ class Shard(ABC):
 
     def _acknowledge(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
         if self.intake.bytes and self.fold:
-            run = run_of(self.timeline.pauses) if self.timeline.level >= 7 else 0
+            run = run_of(self.timeline.pauses)
             self.intake.folded(entry, pending, began, now, run)
 
     def _note_applied(self, record: Record) -> None:

@@ -1,11 +1,10 @@
 """How a gateway hands events to the leaders on one node."""
 
 from enum import IntEnum
-from typing import Annotated, Literal
+from typing import Literal
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.log.entry import Payload
 from kestrel.net.session import Session
 from kestrel.topics import topic
@@ -57,7 +56,7 @@ class Result(Struct, array_like=True, gc=False):
     reason: str = ""
     kept_ms: int = 0
     """With `TOO_OLD`: how far back the partition reaches, which a change of retention alters."""
-    run: Annotated[int, levels.Since(7)] = 0
+    run: int = 0
     """For marks: `pauses.run_of` at the position."""
 
 

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import lru_cache
-from typing import Annotated
 from zoneinfo import ZoneInfo
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, metrics
+from kestrel import metrics
 from kestrel.errors import Invalid, Unavailable
 from kestrel.http.messages import JSON, Download, Request, Response, problem
 from kestrel.http.tokens import check_name
@@ -55,7 +54,7 @@ class Counts(Struct, frozen=True):
     """Of all the windows, if a worker has worked it out."""
     fields: tuple[str, ...] = ()
     """Those of the view."""
-    is_unknown: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    is_unknown: bool = False
     """The advertiser has neither rates nor counts."""
 
     def dated_by(self, leaders: Watermark) -> Counts:

@@ -1,10 +1,8 @@
 """What a serving process asks a partition's replica, and gets back."""
 
-from typing import Annotated
-
 from msgspec import Struct, field
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.serving.render import Exact, Watermark
 from kestrel.serving.source import Read
 from kestrel.serving.where import Where
@@ -38,7 +36,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
     top: tuple[str, ...] | None = None
     view: str = ""
     """If set, it reads that view's rows in place of campaigns, and `top` holds keys as JSON."""
-    where: Annotated[Where, levels.Since(7)] = ()
+    where: Where = ()
 
 
 Subject = str | Selection
@@ -84,7 +82,7 @@ class Fetch(Read, frozen=True, omit_defaults=True):
     gaps: list[Gap] = field(default_factory=list)
     large: list[Gap] = field(default_factory=list)
     """These may have large windows."""
-    doubted: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
+    doubted: tuple[str, ...] = ()
     """Advertisers that the sender has not seen to exist. See `Update.unknown`."""
 
     @property
@@ -100,11 +98,11 @@ class Fetches(Struct, frozen=True):
     fetches: dict[int, Fetch]
     on_tick: bool = False
     """Other busy processes are fetching at this moment too."""
-    standing: Annotated[tuple[tuple[int, int], ...], levels.Since(7, ignorable=True)] = ()
+    standing: tuple[tuple[int, int], ...] = ()
     """The numbers of those that the leader may go on answering for a while, each time from its last answer's position.
     Each comes with a key, and replaces the sender's earlier fetch with that key.
     One with `at_least` is for a standby."""
-    takes_referrals: Annotated[bool, levels.Since(7, ignorable=True)] = False
+    takes_referrals: bool = False
 
 
 class Update(Struct, frozen=True, array_like=True):
@@ -128,7 +126,7 @@ class Update(Struct, frozen=True, array_like=True):
     """Further windows were left out for lack of room."""
     by_replica: bool = False
     """It stands in for a leader, and can't say that it is current."""
-    unknown: Annotated[tuple[str, ...], levels.Since(7, ignorable=True)] = ()
+    unknown: tuple[str, ...] = ()
     """Those of `Fetch.doubted` that have neither rates nor counts."""
 
 
@@ -137,11 +135,11 @@ class Fetched(Struct, frozen=True, array_like=True):
     number: int
     outcome: Update | str | None
     """Or why it is refused, or None if the node can't answer as the leader just now."""
-    waited_s: Annotated[float, levels.Since(7)] = 0.0
+    waited_s: float = 0.0
     """A standing fetch had been at the leader for at least this long when the snapshot was taken."""
-    goes_on: Annotated[bool, levels.Since(7)] = False
+    goes_on: bool = False
     """Another answer will follow under this number."""
-    standby: Annotated[str, levels.Since(7)] = ""
+    standby: str = ""
     """The next standing fetch should go there. See `referrals.py`."""
 
 

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response, problem
@@ -115,7 +115,6 @@ class Reads:
     async def counts(self, request: Request) -> Reply:
         if asking.is_asked_for(self._host, request):
             return await self._network_counts(request)
-        self._check_level(request)
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         answer = _Awaited()
         if (question := self.question(request, answer.delegate)) is None:
@@ -162,7 +161,6 @@ class Reads:
         given = (request.query.get("after"), request.headers.get("last-event-id") or None)
         if asking.is_asked_for(self._host, request):
             return await self._network_stream(request, NetworkStream(start, asking.cursor_in(self._host, *given)))
-        self._check_level(request)
         after = max((cursor for cursor in map(source.parse_cursor, given) if cursor is not None), default=None)
         advertiser, stream = request.advertiser, Stream(_subject(request), start, after, request.flag("delta"))
         stream.takes_advice = request.flag("advice")
@@ -212,10 +210,6 @@ class Reads:
         self._network.end_all(error)
         for channel in self._streams.values():
             channel.end_all(error)
-
-    def _check_level(self, request: Request) -> None:
-        if "where" in request.query:
-            levels.require(self._host.view.level, "where", 7)
 
     def _admit_waiting(self, now: float) -> bool:
         unfinished = sum(poll.cost for channel in self._polls.values() for poll in channel.ready)

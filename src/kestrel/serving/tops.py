@@ -6,11 +6,9 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Annotated
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.serving import source
 from kestrel.serving.host import Asker
@@ -36,7 +34,7 @@ class ChooseTop(source.Read, frozen=True):
     start: int
     count: int
     view: str = ""
-    where: Annotated[Where, levels.Since(7)] = ()
+    where: Where = ()
 
 
 class Chosen(Struct, frozen=True):

@@ -5,12 +5,11 @@ from __future__ import annotations
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import TYPE_CHECKING, Annotated, Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.counting import schedule
 from kestrel.errors import Expired, NotLeader
 from kestrel.serving.render import NOTHING, Label
@@ -56,7 +55,7 @@ class Query(Struct, frozen=True):
     steps: tuple[str, str] | None = None
     """A step and a zone, by which `edges` is still to be cut."""
     view: str = ""
-    where: Annotated[Where, levels.Since(7)] = ()
+    where: Where = ()
     """With it, `campaign` is None, and is among the fields."""
 
 

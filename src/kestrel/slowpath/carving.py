@@ -2,13 +2,11 @@
 
 import contextlib
 from collections.abc import Iterator, Sequence
-from typing import Annotated
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.ancestry import inherited_from
 from kestrel.archive.parquet import Group, Origin, groups_of, origin_of
 from kestrel.archive.scan import Reading, ScanPart, Selection
@@ -45,11 +43,11 @@ class Search(Struct, frozen=True):
     """Archives in which other nodes have put some of the records."""
     in_part: bool = False
     """Whether to write the records that are found even if some are missing."""
-    merged_after: Annotated[int, levels.Since(7)] = 0
+    merged_after: int = 0
     """Earlier merges may hold the records of one of the `rivals`, which would pass for these."""
-    rivals: Annotated[list[FileRef], levels.Since(7)] = []
+    rivals: list[FileRef] = []
     """The archives of the same share, minutes and positions that were given up."""
-    by_ancestry: Annotated[bool, levels.Since(7)] = False
+    by_ancestry: bool = False
     """Whether to write what this node's descendants of the lost archives hold, even if other nodes have the rest."""
 
     @property
@@ -80,7 +78,7 @@ class Carved(Struct, frozen=True):
     rows: int = 0
     """How many it found, whether or not it wrote them."""
     files: tuple[FileRef, ...] = ()
-    inherited: Annotated[dict[str, list[Range]], levels.Since(7, ignorable=True)] = {}
+    inherited: dict[str, list[Range]] = {}
     """For each lost archive, the minutes in which descendants hold all its records."""
 
 

@@ -7,7 +7,6 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive import index
 from kestrel.errors import Conflict, KestrelError, NotFound, Unavailable
 from kestrel.files.drafts import can_stage_again, is_draft, staged_blocks
@@ -104,8 +103,6 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
     if can_stage_again(timeline, file):
         raise Conflict(f"{name} is being counted again for epoch {file.epoch}, and is dropped if that is cancelled")
     is_staged = name in (block.name for block in staged_blocks(timeline))
-    if file.kind == "block" and not is_staged:  # Below that level, a holder that returned would delete its copy.
-        levels.require(timeline.level, "giving up a block", 7)
     await partition.propose(Missing((name,)))
     if is_staged:
         # The served counts stay, and the replay gives up its expired minutes.

@@ -8,13 +8,12 @@ from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Annotated, TypeVar
+from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.cluster import layouts
 from kestrel.errors import KestrelError, NotLeader, Unavailable
 from kestrel.files.transfer import Urgency
@@ -53,11 +52,11 @@ class RunPart(Struct, frozen=True):
     step: Step
     after: int
     """Where the part begins in the stripe's log."""
-    answers_early: Annotated[bool, levels.Since(7)] = False
+    answers_early: bool = False
     """Answer once the files are written, and copy them meanwhile."""
-    written: Annotated[str, levels.Since(7)] = ""
+    written: str = ""
     """The first file of such an answer. Answer once they have their copies. Another node does the part again."""
-    for_writer: Annotated[bool, levels.Since(7)] = False
+    for_writer: bool = False
     """The receiver need not lead any more, if it has kept its fold."""
 
     @property
@@ -77,7 +76,7 @@ class PartDone(Struct, frozen=True):
 @topic(0x27F0B9D4)
 class SealPart(Struct, frozen=True):
     sealing: Sealing
-    for_writer: Annotated[bool, levels.Since(7)] = False
+    for_writer: bool = False
 
 
 class PartSealed(Struct, frozen=True):
@@ -118,7 +117,7 @@ class RemoteArchiver:
     async def archive(self, step: Step, unpublished: Unpublished, on_written: OnWritten) -> Cutover:
         route = route_of(self.node, self.stripe)
         # If a broken stripe did its part twice, the second might have fewer events than the home has counted.
-        early = self.timeline.level >= 7 and not step.may_lack_events
+        early = not step.may_lack_events
         writer = writer_of(step) if early else ""
         on_written(cutover := await self._run(RunPart(step, self.archived, answers_early=early), writer))
         if early and cutover.files:

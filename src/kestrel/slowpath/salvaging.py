@@ -155,7 +155,7 @@ class _Replacement:
                 continue
             if finds[name].files:
                 return await self._publish(finds[name].files)
-        if self._partition.timeline.level >= 7 and self._search.is_covered_by([*finds.values()]):
+        if self._search.is_covered_by([*finds.values()]):
             search, names = replace(self._search, by_ancestry=True), [name for name in finds if finds[name].inherited]
         else:
             search = replace(self._search, in_part=True)

@@ -313,8 +313,6 @@ class Sealing(Struct, frozen=True):
     schedule: Schedule
     """The step's."""
     share: Share | None = None
-    packs_views: bool = True
-    """Only for stripes that run 0.6.0."""
 
 
 def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:

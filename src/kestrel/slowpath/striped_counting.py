@@ -49,8 +49,6 @@ class CountShares(Struct, frozen=True):
     start: int
     end: int
     through: int
-    in_pieces: bool = True
-    """Only for stripes that run 0.6.0."""
 
 
 class Counted(Struct, frozen=True):

@@ -83,7 +83,6 @@ class Keeper:
         return json_response(Verdicts(await serving.ask_leader(self._node, partition, order, bytes, LOOKUP_S)))
 
     def _check(self, request: Request, partition: int) -> int:
-        levels.require(self._node.view.level, request.path, 7)
         if not 0 <= partition < self._node.view.settings.partitions:
             raise Invalid(f"there is no partition {partition}")
         return partition
@@ -102,7 +101,7 @@ class Keeper:
             unrecorded=timeline.upgraded and timeline.upgraded + ahead_ms,
             forgotten=partition.forgot_at and partition.forgot_at + ahead_ms,
             cluster=cluster.id,
-            has_recovered=cluster.level >= 7 and partition.forgot_at > max(cluster.upgraded, 1000 * cluster.created),
+            has_recovered=partition.forgot_at > max(cluster.upgraded, 1000 * cluster.created),
         )
 
     async def record(self, request: RecordSources) -> bool:
@@ -115,10 +114,8 @@ class Keeper:
             claim = await asyncio.to_thread(msgpack.Decoder(Claim).decode, request.claim)
             await stored.recover(self._node)
             timeline = self._node.leading(PARTITION).timeline
-            if claim.homes:
-                stored.require_level(timeline)
             is_recorded = await stored.change(self._node, PARTITION, decide)
-        if is_recorded and timeline.level >= 7:
+        if is_recorded:
             everywhere = range(timeline.settings.partitions)
             await stored.copy_out(self._node, {name: claim.homes.get(name, everywhere) for name in claim.sources})
         return is_recorded

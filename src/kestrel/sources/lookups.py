@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.scan import Selection
 from kestrel.counting.definition import id_keys
@@ -35,7 +34,6 @@ class ReadBarred(Struct, frozen=True):
     partition: int
 
 
-@levels.since(7)
 @topic(0x61B7D92E)
 class FindOriginals(Struct, frozen=True):
     question: Question
@@ -45,7 +43,7 @@ async def read_barred(node: Host, request: ReadBarred) -> Barred:
     timeline = (await serving.confirmed(node, request.partition)).timeline
     lost = [(start, min(end, timeline.closed_until)) for start, end in timeline.frozen()]
     floor = 0 if timeline.has_first_floor else timeline.floor
-    return Barred(floor, lost, timeline.position, _gaps(timeline)) if node.view.level >= 7 else Barred(floor, lost)
+    return Barred(floor, lost, timeline.position, _gaps(timeline))
 
 
 def _gaps(timeline: Timeline) -> list[Gap]:

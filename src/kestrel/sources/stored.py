@@ -11,8 +11,7 @@ from functools import partial
 
 from msgspec import Struct, msgpack
 
-from kestrel import levels
-from kestrel.errors import Conflict, Unavailable
+from kestrel.errors import Conflict
 from kestrel.serving import source as serving
 from kestrel.serving.host import Host
 from kestrel.settings import MINUTE_MS
@@ -28,7 +27,6 @@ _FLAGS = ("--tz", "--time-format", "--shift")
 _FILE, _RECOVERED = "\0file ", "\0recovered"
 
 
-@levels.since(7)
 @topic(0x3E5A07C1)
 class SwapCopies(Struct, frozen=True):
     """Stores those that are newer than the partition's own. Without any, it returns all that the partition has."""
@@ -37,7 +35,6 @@ class SwapCopies(Struct, frozen=True):
     values: Values
 
 
-@levels.since(7)
 @topic(0xC48D1F36)
 class NoteReading(Struct, frozen=True):
     reading: Reading
@@ -49,12 +46,6 @@ def sources_in(stored: Mapping[str, bytes]) -> Values:
 
 def oldest(timeline: Timeline) -> int:
     return max(timeline.time - timeline.settings.retention_ms, timeline.floor * MINUTE_MS)
-
-
-def require_level(timeline: Timeline) -> Timeline:
-    if timeline.level < 7:
-        raise Unavailable("a partition has not yet logged the end of the upgrade; try again")
-    return timeline
 
 
 async def change(node: Host, number: int, decide: Callable[[Values], Values | None]) -> bool:
@@ -69,7 +60,7 @@ async def change(node: Host, number: int, decide: Callable[[Values], Values | No
 
 
 async def swap_copies(node: Host, request: SwapCopies) -> Values:
-    timeline = require_level((await serving.confirmed(node, request.partition)).timeline)
+    timeline = (await serving.confirmed(node, request.partition)).timeline
     await change(node, request.partition, lambda own: registry.newer(request.values, sources_in(own), oldest(timeline)))
     return {} if request.values else sources_in(timeline.sources)
 
@@ -89,7 +80,7 @@ async def recover(node: Host) -> None:
     """After a loss of partition 0, its leader takes back the other partitions' copies before it judges any file."""
     partition = await serving.confirmed(node, PARTITION)
     timeline, loss = partition.timeline, str(partition.forgot_at).encode()
-    if partition.forgot_at and node.view.level >= 7 and require_level(timeline).sources.get(_RECOVERED) != loss:
+    if partition.forgot_at and timeline.sources.get(_RECOVERED) != loss:
         for home in range(PARTITION + 1, timeline.settings.partitions):
             if copies := await serving.ask_leader(node, home, SwapCopies(home, {}), Values):
                 await swap_copies(node, SwapCopies(PARTITION, copies))
@@ -106,7 +97,7 @@ class OldSources:
 
     async def work(self, node: Host, _: object) -> bool:
         timeline = node.leading(PARTITION).timeline
-        if timeline.level >= 7 and not self._is_done:
+        if not self._is_done:
             names = await asyncio.to_thread(_without_copies, sources_in(timeline.sources))
             await copy_out(node, dict.fromkeys(names, range(timeline.settings.partitions)))
             self._is_done = True
@@ -120,7 +111,7 @@ def _without_copies(stored: Values) -> list[str]:
 async def note_reading(node: Host, request: NoteReading) -> bool:
     """False if it is not noted, since the partition would take no event of those times."""
     reading = request.reading
-    timeline = require_level((await serving.confirmed(node, reading.partition)).timeline)
+    timeline = (await serving.confirmed(node, reading.partition)).timeline
     may_count = oldest(timeline) <= reading.last and reading.first <= timeline.time + timeline.settings.ahead_ms
     return await change(node, reading.partition, partial(noted, reading, may_count))
 

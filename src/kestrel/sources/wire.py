@@ -67,7 +67,7 @@ class Answer(Struct, frozen=True):
     """Earlier events may belong to a source whose record was lost."""
     cluster: str = ""
     """Its id. A restored cluster has another, and may lack the source."""
-    has_recovered: Annotated[bool, levels.Since(7)] = False
+    has_recovered: bool = False
     """Whether the other partitions had copies of their sources at the time of that loss, and have given them back."""
 
     def after(self, ms: int) -> "Answer":
@@ -89,9 +89,9 @@ class Barred(Struct, frozen=True):
 
     floor: int
     lost: list[tuple[int, int]]
-    position: Annotated[int, levels.Since(7)] = 0
+    position: int = 0
     """The position at which the partition's log ends."""
-    gaps: Annotated[list[Gap], levels.Since(7)] = []
+    gaps: list[Gap] = []
 
 
 class Question(Struct, frozen=True, forbid_unknown_fields=True):

@@ -155,7 +155,7 @@ async def _report(partition: StripeShard, request: AskStretch, rules: Rules, bro
         lost=(*dropped, *(each for each in state.timeline.lost if after < each[1] <= through)),
         broken=broken or bool(dropped),
         late_hours=state.late_hours(start.position, through),
-        is_trusted=bool(partition.lost_until) and state.timeline.level >= 7,
+        is_trusted=bool(partition.lost_until),
         pauses=() if state.timeline.pauses == request.stripe.pauses else state.timeline.pauses,
     )
     has_released = request.released is None or following.stamp >= request.released.stamp

@@ -3,12 +3,10 @@
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from operator import itemgetter
-from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.timeline.files import FileRef
@@ -39,7 +37,7 @@ class Absence(Struct, frozen=True, forbid_unknown_fields=True):
     """A copy is back. Its backfill waits for other absent files of the same minutes."""
     refolded: bool = False
     """Folds have been built again with that copy, so the absence now ends where the exact minutes did then."""
-    accepted_by: Annotated[int, levels.Since(7)] = 0
+    accepted_by: int = 0
     """A position at or after the one that gave the file up. No merge that was planned later can hold its records."""
 
     @classmethod

@@ -2,7 +2,6 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from typing import Annotated
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -152,8 +151,8 @@ class Prefix(Struct):
     """A log time at or after the last range in `lost`."""
     forgot_at: int = 0
     """Only in a backup, and what is restored from it: `Home.forgot_at` when it was taken."""
-    pauses: Annotated[Pauses, levels.Since(7)] = ()
-    given_up_blocks: Annotated[dict[str, GivenUpBlock], levels.Since(7)] = {}
+    pauses: Pauses = ()
+    given_up_blocks: dict[str, GivenUpBlock] = {}
 
     @property
     def table(self) -> FileTable:

@@ -253,7 +253,6 @@ class Backfill(Rewrite, frozen=True):
     switched: int
 
 
-@levels.since(7)
 class Relisted(Backfill, frozen=True):
     """These files were given up, and a copy has turned up. The added ones hold their contents, and new counts."""
 

@@ -1,11 +1,10 @@
 """What a partition knows of its stripes, and a stripe of its partition, its *home*. See `docs/stripes.md`."""
 
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel import levels
 from kestrel.counting.epoch import Exemption
 from kestrel.counting.shares import Share, overlap
 from kestrel.settings import END_OF_TIME, Settings
@@ -64,8 +63,8 @@ class Stretch(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     broken: bool = False
     late_hours: tuple[int, ...] = ()
     """The late events lie in these. Empty if they could lie anywhere."""
-    is_trusted: Annotated[bool, levels.Since(7)] = False
-    pauses: Annotated[Pauses, levels.Since(7)] = ()
+    is_trusted: bool = False
+    pauses: Pauses = ()
     """All of the stripe's, if they have changed."""
 
 
@@ -109,9 +108,9 @@ class Stripe(Struct, array_like=True):
     lost: tuple[tuple[int, int], ...] = ()
     broken: bool = False
     """It, or its home, has lost committed records. It takes no more events, and is replaced."""
-    is_trusted: Annotated[bool, levels.Since(7)] = False
+    is_trusted: bool = False
     """An operator has accepted a loss of its records. Its route says so too, but that goes when it ends."""
-    pauses: Annotated[Pauses, levels.Since(7)] = ()
+    pauses: Pauses = ()
 
     def lost_by_dropping(self, through: int) -> tuple[tuple[int, int], ...]:
         """What must still be added to `lost` if its log is gone up to there, on the word of records that are lost."""

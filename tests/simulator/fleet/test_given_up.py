@@ -3,19 +3,16 @@
 import asyncio
 import copy
 import itertools
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import Mock, patch
 
 import pytest
-from msgspec.structs import replace
 
 from kestrel.archive.query import read_counts
 from kestrel.control import api
 from kestrel.counting.epoch import Epoch
-from kestrel.errors import Conflict
 from kestrel.slowpath import relisting
 from kestrel.slowpath.lost_files import accept_loss
 from kestrel.storage.salvage import salvage
-from kestrel.storage.store import Unfetchable
 from kestrel.timeline.records import BeginEpoch, Cancel
 from tests.simulator.fleet import promises
 from tests.simulator.fleet.run import simulate
@@ -246,20 +243,5 @@ def test_an_archive_is_not_copied_over_and_over_while_another_of_its_minutes_is_
             put_back[1]()
             await scene.until_back(first)
         assert copying.call_count == 1 and await scene.counts(now - 100, now - 99) == [2]
-
-    simulate(0, story)
-
-
-def test_a_block_is_not_given_up_while_the_log_could_not_take_it_back():
-    async def story(world):
-        scene, now = await begin(world)
-        files = await scene.save(1, now - 100)
-        scene.lose(files["archive"])
-        scene.lose(block := files["block"])
-        await scene.give_up(files["archive"])
-        upgrading = Mock(timeline=replace(scene.timeline, level=6), propose=AsyncMock())
-        with pytest.raises(Conflict, match="finish-upgrade"):
-            await accept_loss(AsyncMock(side_effect=Unfetchable("", (block.name,))), upgrading, block.name)
-        upgrading.propose.assert_not_called()
 
     simulate(0, story)

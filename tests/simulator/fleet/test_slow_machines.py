@@ -7,8 +7,6 @@ from functools import partial
 
 import pytest
 
-from kestrel import levels
-from kestrel.cluster.records import Cluster
 from kestrel.control.coordinator import REST_S
 from kestrel.control.placement import RELIEF_S
 from kestrel.control.slowness import HOLD_S
@@ -93,25 +91,6 @@ def test_a_stand_in_that_leads_nothing_else_keeps_the_log():
             await asyncio.sleep(HAND_BACK + 5)
             assert terms(world) == before + 1
 
-    simulate(0, story)
-
-
-def test_during_an_upgrade_a_stand_in_keeps_no_log_against_the_plan(monkeypatch):
-    """Bug 1760. The route can't say why it leads, so the coordinator never adopts it if the others are on probation."""
-
-    async def story(world):
-        async with loaded(world):
-            planned, *followers = world.plans[0].nodes
-            roster = world.processes[(await world.status()).coordinator].node.control.coordinator.roster
-            for name in followers:
-                roster.records[name].suspect_until = time.monotonic() + 60
-            with slowed(world, planned):
-                await asyncio.sleep(2)
-                assert world.routes[0].leader != planned
-            await asyncio.sleep(HAND_BACK + 3)
-            assert world.routes[0].leader == world.plans[0].nodes[0]
-
-    monkeypatch.setattr(Cluster, "at_newest_level", lambda cluster: cluster.at_level(levels.PREVIOUS))
     simulate(0, story)
 
 

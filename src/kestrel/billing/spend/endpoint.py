@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec import Struct
 
-from kestrel import levels, metrics
+from kestrel import metrics
 from kestrel.billing import relay
 from kestrel.billing.spend import stream
 from kestrel.billing.spend.messages import FRESHNESS, ListRated, Place, ReadBudgets, ReadSpend, Spend
@@ -51,7 +51,6 @@ def install(node: Host, api: Api) -> None:
 
 
 async def _get_budgets(node: Host, request: Request) -> Reply:
-    levels.require(node.view.level, "a budget", 7)
     read = ReadBudgets(partition_of(request.advertiser, node.view.settings.partitions), request.advertiser)
     return relay.reply(node, await source.ask_leader(node, read.partition, read, relay.Document))
 

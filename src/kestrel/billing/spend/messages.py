@@ -6,7 +6,6 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from kestrel import levels
 from kestrel.billing.balances import History
 from kestrel.billing.books import View
 from kestrel.billing.relay import Document
@@ -54,7 +53,6 @@ class Spend(Struct, frozen=True):
     unknown: list[str]
 
 
-@levels.since(7)
 @topic(0x6F2A84D7)
 class ReadStates(Struct, frozen=True):
     """A look that began at the leader's last tick, or later, answers it. A gateway's first gets a new one."""
@@ -81,7 +79,6 @@ class States(Struct, frozen=True):
     """Until the next tick. The gateway waits for it, since a call that waited would have its leader checked."""
 
 
-@levels.since(7)
 @topic(0xC83D1B66)
 class ReadBudgets(Struct, frozen=True):
     partition: int

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.billing import relay
 from kestrel.billing.spend.messages import ReadStates, State, States
 from kestrel.errors import KestrelError
@@ -81,7 +81,6 @@ class Hub:
 
     async def open(self, request: Request) -> Feed:
         source.check_open(self._node)
-        levels.require(self._node.view.level, "the stream of budgets", 7)
         advertiser = request.advertiser if "advertiser" in request.query else None
         feed: Feed = Feed(lambda: (self._feeds.pop(feed, None), self._joining.pop(feed, None)))
         self._joining[feed] = advertiser

@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from kestrel import levels, limits
+from kestrel import limits
 from kestrel.cursors import positions_in
 from kestrel.errors import Invalid, Overloaded, Unavailable
 from kestrel.http.messages import Download, Forbidden, Request, Response
@@ -58,7 +58,6 @@ def is_asked_for(node: Asker, request: Request) -> bool:
         raise Forbidden(f"all=true reads every advertiser, which a token of the kind {request.token.kind} can't")
     if name := next(filter(request.query.__contains__, _ONLY_FOR_ONE), None):
         raise Invalid(f"all=true lists advertisers, and takes no {name}; leave out either, or use /v1/breakdown")
-    levels.require(node.view.level, "all=true", 7)
     return True
 
 

@@ -3,7 +3,6 @@
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from kestrel import levels
 from kestrel.serving.render import Tally, Watermark
 from kestrel.serving.source import Read
 from kestrel.topics import topic
@@ -13,7 +12,6 @@ Names = tuple[str, ...]
 """The listed advertisers of one partition, in order."""
 
 
-@levels.since(7)
 @topic(0x6A27C3D8)
 class RankAdvertisers(Read, frozen=True):
     """Asks for those with the most events. It is answered as a breakdown by advertiser is."""
@@ -30,7 +28,6 @@ class Ranked(Struct, frozen=True):
     events: dict[str, int]
 
 
-@levels.since(7)
 @topic(0xB83E5F41)
 class ReadTotals(Read, frozen=True):
     edges: list[int]
@@ -39,7 +36,6 @@ class ReadTotals(Read, frozen=True):
     haste: Haste = PROMPT
 
 
-@levels.since(7)
 @topic(0x2D94E6B7)
 class FollowTotals(Read, frozen=True):
     """Asks for the minutes from `start` on that have changed since a position."""
