@@ -13,6 +13,7 @@ from kestrel.counting.definition import DUPLICATE, ECHOES_LATE
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun
+from kestrel.fastpath.runs import keep_up
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.slowpath import step
 from kestrel.slowpath.step import forget_partition, seal_ids
@@ -20,6 +21,7 @@ from kestrel.storage.store import FileStore
 from kestrel.timeline.files import RunRef
 from kestrel.timeline.records import Sealed, encode_record
 from tests.counting.test_ids import fresh_keys, plain_flags
+from tests.counting.traffic import columns_of
 from tests.slowpath.traffic import RULE_SETS, Traffic
 from tests.slowpath.world import MIDNIGHT, World, as_table, event
 
@@ -209,3 +211,44 @@ def test_a_fold_that_was_set_aside_seals_nothing_until_it_has_stepped_again(tmp_
         assert seal_ids(world.store, sealing)
         step.set_aside(world.store, 0)
         assert seal_ids(world.store, sealing) is None
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_a_new_fold_forgets_no_id_whichever_runs_it_gets(tmp_path: Path, seed: int) -> None:
+    """One that is built between a closing and its run gives that run's ids the next generation."""
+    random, world, folds, sent = Random(seed), Sealing(tmp_path, Settings()), [], []
+
+    async def fetch_nothing(*_) -> None:
+        pass
+
+    for minute in range(MIDNIGHT, MIDNIGHT + 6):
+        sent += (events := [event(f"{minute}-{n}", minute) for n in range(20)])
+        world.send(*events)
+        for fold in folds:
+            fold.judge(columns_of(events), world.timeline.exact_until)
+        world.wait(1.01)
+        world.settle()
+        newest = world.timeline.runs.pop()
+        folds.append(world.restored())
+        world.timeline.runs.append(newest)
+        if random.random() < 0.5:
+            world.store.path(newest.file.name).unlink()
+        for fold in folds:
+            fold.forget(world.timeline.exact_until)
+            await keep_up(fetch_nothing, world.store, fold, world.timeline.runs, [])
+    for fold in folds:
+        assert (fold.judge(columns_of(sent), world.timeline.exact_until) & DUPLICATE).all()
+
+
+def test_a_lacking_run_keeps_only_the_generations_in_memory_that_may_hold_its_ids(tmp_path: Path) -> None:
+    world, fold = Sealing(tmp_path, Settings()), Fold(Settings())
+    for minute in range(MIDNIGHT, MIDNIGHT + 8):
+        world.send(*(events := [event(f"{minute}-{n}", minute) for n in range(20)]))
+        fold.judge(columns_of(events), world.timeline.exact_until)
+        world.wait(1.01)
+        world.settle()
+        if minute == MIDNIGHT:
+            world.store.path(world.timeline.runs[0].file.name).unlink()
+        fold.forget(world.timeline.exact_until)
+        assert adopt_runs(world.store, fold, world.timeline.runs) == world.timeline.runs[:1]
+    assert fold.remembered - sum(run.ids for run in fold.ids.runs) == 2 * 20

@@ -13,11 +13,11 @@ from kestrel.archive.series import Integers, sort_order
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
 from kestrel.counting.types import Types
+from kestrel.errors import Damaged
 
 Verdicts = Mapping[ScanPart, Integers] | None
 """The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
 
-_NO_ROWS = np.empty(0, np.int64)
 BATCH_RECORDS = 500_000
 BATCH_BYTES = 128 << 20
 
@@ -28,7 +28,13 @@ def read_originals(selection: Selection, part: ScanPart, verdicts: Verdicts) -> 
 
 
 def originals_in(reading: Reading, verdicts: Verdicts) -> Mask:
-    return ~(reading.duplicate() if verdicts is None else reading.among(verdicts.get(reading.part, _NO_ROWS)))
+    if verdicts is None:
+        return ~reading.duplicate()
+    if not len(reading):
+        return np.ones(0, np.bool_)
+    if (duplicates := verdicts.get(reading.part)) is None:
+        raise Damaged(f"row group {reading.part.number} of {reading.part.name} was never searched for duplicates")
+    return ~reading.among(duplicates)
 
 
 def read_all(

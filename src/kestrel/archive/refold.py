@@ -7,7 +7,7 @@ from typing import NamedTuple
 from kestrel.archive.keys import NOTHING, SLICE_ROWS, Gap, Loaded, keys_with_shares, remember
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
-from kestrel.archive.runs import load_counts, open_run
+from kestrel.archive.runs import load_counts, open_run, wanted_runs
 from kestrel.archive.scan import END_OF_LOG, ScanPart, Selection
 from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
 from kestrel.counting.epoch import Schedule
@@ -209,10 +209,9 @@ def _remember(
 def adopt_runs(store: FileStore, fold: Fold, runs: Iterable[RunRef]) -> list[RunRef]:
     """Gives the fold the runs that it lacks. Returns those of which this node has no sound copy."""
     missing, anew = [], not fold.ids.runs
-    for ref in runs:
-        if fold.ids.lacks(ref.since, ref.file.end):
-            if run := open_run(store, ref, fold.ids.runs, lean=anew and fold.ids.is_old(ref.until)):
-                fold.ids.adopt(run)
-            else:
-                missing.append(ref)
+    for ref in wanted_runs(fold, runs):
+        if run := open_run(store, ref, fold.ids.runs, lean=anew and fold.ids.is_old(ref.until)):
+            fold.ids.adopt(run)
+        else:
+            missing.append(ref)
     return missing

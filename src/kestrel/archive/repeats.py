@@ -19,6 +19,7 @@ from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
 _STRIDE = 2**16
+_NO_ROWS = np.empty(0, np.int64)
 _KEPT_BYTES, _KEPT_PARTS = min(2**28, total_memory() // 16), 64
 """The ids of row groups of that size in all stay in memory for a second pass, and their files stay open."""
 
@@ -119,7 +120,10 @@ def is_unjudged(selection: Selection, parts: Sequence[ScanPart], schedule: Sched
 def find_duplicates(
     store: FileStore, settings: Settings, files: Sequence[FileRef], selection: Selection, schedule: Schedule
 ) -> dict[ScanPart, Integers]:
-    """The rows of each part that are duplicates under their minutes' epochs, whatever the archive's verdicts say."""
+    """The rows of each part that are duplicates under their minutes' epochs, whatever the archive's verdicts say.
+
+    Every part that has a selected record is listed, also if it has no duplicate.
+    """
     found: dict[ScanPart, Integers] = {}
     edges = selection.minutes.edges
     for start, end, identity in identity_ranges(schedule, edges[0], edges[-1]) if edges else ():
@@ -127,7 +131,7 @@ def find_duplicates(
             for judge in (identity, BY_ID) if identity.exempt else (identity,):
                 for part, rows in _find(store, settings, files, replace(selection, minutes=minutes), judge).items():
                     own = rows
-                    if identity.exempt:
+                    if identity.exempt and len(rows):
                         position = Reading(part).stored("position").to_numpy().take(rows)
                         own = rows[identity.exempts(position) == (judge == BY_ID)]
                     found[part] = np.append(found[part], own) if part in found else own
@@ -159,12 +163,13 @@ def _find(
             reading = kept.pop(part) if part in kept else nearby.open(part)
             rows[part] = reading.numbers(indexes - start)
             sightings.append(Sightings.of(reading.take(indexes - start), settings.comparing_salt, identity))
+    found = dict.fromkeys(parts, _NO_ROWS)
     if not rows:
-        return {}
+        return found
     everyone = Sightings.join(sightings)
     selected = everyone.duplicates(settings) & selection.minutes.contains(everyone.minute)
     verdicts = np.split(selected, np.cumsum([*map(len, rows.values())])[:-1])
-    return {part: numbers[duplicate] for (part, numbers), duplicate in zip(rows.items(), verdicts, strict=True)}
+    return found | {part: own[duplicate] for (part, own), duplicate in zip(rows.items(), verdicts, strict=True)}
 
 
 def _fingerprints(reading: Reading) -> Keys:

@@ -93,6 +93,11 @@ def write_run(
     return RunRef(ref, generations.start, generations.stop)
 
 
+def wanted_runs(fold: Fold, runs: Iterable[RunRef]) -> list[RunRef]:
+    """Those that the fold should adopt, of all the log's runs. It must have passed them."""
+    return [ref for ref in runs if fold.ids.await_run(Path(ref.file.name).name, ref.since, ref.file.end)]
+
+
 def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = False) -> Run | None:
     """Reads its filters. None if there is no sound copy.
 

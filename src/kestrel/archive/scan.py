@@ -27,12 +27,16 @@ END_OF_LOG = 2**53
 
 @dataclass(frozen=True, slots=True)
 class ScanPart:
-    """One row group of an archive."""
+    """One row group of an archive. It equals itself wherever it is read, since a file can move during a job."""
 
-    path: Source
+    path: Source = field(compare=False)
     number: int
     group: Group
     ahead: ReadAhead | None = field(default=None, compare=False)
+    name: str = field(init=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "name", self.path.name.rpartition("/")[2])
 
     def reader(self, rows: Integers | None = None) -> Callable[[str], pa.Array]:
         column = partial(GroupReader(self.path, self.number).column, rows=rows)

@@ -70,6 +70,8 @@ class _Table:
         self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * _ENTRY_BYTES, huge_pages=False)
         self._cleared = self._moved = 0
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
+        self.is_sealed = False
+        """Each of its ids is in a run that has been adopted, or in an earlier one."""
 
     def clear_some(self) -> None:
         """A first batch touches all the slots' pages, which would hold the loop for 100 ms if they were fresh."""
@@ -82,7 +84,7 @@ class _Table:
 
     def begin(self, generation: int) -> None:
         self.slots[self._cleared :] = 0
-        self._cleared = self._moved = 0
+        self._cleared, self._moved, self.is_sealed = 0, 0, False
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
 
     @property
@@ -189,6 +191,8 @@ class Ids:
         self._tables: list[_Table] = []
         self._spare: list[_Table] = []
         """What the latest run has replaced. Steady traffic uses these again, and so touches no fresh memory."""
+        self._awaited: dict[str, tuple[range, int]] = {}
+        """For each run that it lacks: the generations whose tables may have the only copies of its ids, and its end."""
         self._floor = self._generation = 0
         self._expected = _LEAST_IDS
         self._is_growing = True
@@ -315,19 +319,34 @@ class Ids:
         self._floor = min(until, END_OF_TIME)
         self._tables = [table for table in self._tables if table.end > until]
         self.runs = [run for run in self.runs if run.end > until]
+        self._awaited = {name: (held_by, end) for name, (held_by, end) in self._awaited.items() if end > until}
 
-    def lacks(self, since: int, end: int) -> bool:
-        """Whether it has a use for the run that begins with this generation, and whose minutes end there."""
-        held = next((run for run in self.runs if run.generations.start == since), None)
-        return end > self._floor and (held is None or (held.is_busy and not len(held.filters[1])))
+    def await_run(self, name: str, since: int, end: int) -> bool:
+        """Notes a run that the fold has passed, with its first generation and the end of its minutes.
+
+        Returns whether to `adopt` it. Note all the log's runs before adopting any.
+        """
+        if end <= self._floor:
+            return False
+        if held := next((run for run in self.runs if run.path.name == name), None):
+            return held.is_busy and not len(held.filters[1])
+        # A fold that was built around a closing has given some of the run's ids a later generation.
+        self._awaited.setdefault(name, (range(since, self._generation + 1), end))
+        return True
 
     def is_old(self, until: int) -> bool:
         """Whether only delayed events reach a run of the generations before this one."""
         return until + YOUNG_GENERATIONS <= self._generation
 
     def adopt(self, run: Run) -> None:
-        """The run takes the place of its generations' tables, or of itself without its second filter."""
-        if replaced := [table for table in self._tables if table.generation in run.generations]:
+        """The run takes the place of its generations' tables, or of itself without its second filter.
+
+        A table stays for as long as it may hold ids of an earlier run that is still awaited.
+        """
+        self._awaited.pop(run.path.name, None)
+        for table in self._tables:
+            table.is_sealed |= table.generation in run.generations
+        if replaced := [table for table in self._tables if table.is_sealed and not self._is_needed(table)]:
             self._tables = [table for table in self._tables if table not in replaced]
             self._spare = [table for table in replaced if table.generation + 1 == self._generation][:2]
             largest = max((table.capacity for table in self._tables), default=0)
@@ -336,7 +355,7 @@ class Ids:
                     table.release_entries()
         runs = [run] if run.end > self._floor else []
         for each in self.runs:
-            if each.generations == run.generations:
+            if each.path == run.path:
                 run.reads = each.reads
             else:
                 runs.append(each)
@@ -344,6 +363,9 @@ class Ids:
         for each in runs:
             if self.is_old(each.generations.stop) and not each.is_busy:
                 each.filters = each.filters[0], zeros(0)
+
+    def _is_needed(self, table: _Table) -> bool:
+        return any(table.generation in generations for generations, _ in self._awaited.values())
 
     def inherit(self, run: Run) -> None:
         """Takes a run of another log. It replaces nothing, and nothing replaces it."""

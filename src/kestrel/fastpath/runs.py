@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from kestrel.archive.runs import discard_run, open_run
+from kestrel.archive.runs import discard_run, open_run, wanted_runs
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import KestrelError
@@ -59,7 +59,7 @@ async def keep_up(
     using_ids: asyncio.Lock | None = None,
 ) -> None:
     """The fold must have passed all of `runs`. Until it gets one, it keeps that run's ids in memory."""
-    for ref in [ref for ref in runs if fold.ids.lacks(ref.since, ref.file.end)]:
+    for ref in wanted_runs(fold, runs):
         spread_s = min(SPREAD_S, ref.file.size / SPREAD_BYTES_PER_S) if ref in runs[-1:] else 0.0
         await fetch_runs(fetch, store, [ref], replicas, spread_s)
         if run := await asyncio.to_thread(open_run, store, ref, fold.ids.runs):

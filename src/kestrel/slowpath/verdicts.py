@@ -49,7 +49,7 @@ class History:
 
         duplicate = as_mask(records["duplicate"].fill_null(False))
         if (afresh := self._afresh(page, schedule)) is not None:
-            found = (Reading(part).stored("position").to_numpy().take(rows) for part, rows in afresh.items())
+            found = (Reading(part).stored("position").to_numpy()[rows] for part, rows in afresh.items() if len(rows))
             duplicate = np.isin(position, np.concatenate([_NONE, *found]))
         parts = earlier.parts(self.store, self.files)
         prime_parts(explainer, earlier, parts, schedule, self._afresh(earlier, schedule))
