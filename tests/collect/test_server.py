@@ -7,6 +7,7 @@ import random
 import re
 import socket
 import ssl
+import time
 
 import pytest
 
@@ -29,12 +30,12 @@ def on_uvloop(test):
 
 
 @contextlib.asynccontextmanager
-async def serving(tls=None, most=100):
+async def serving(tls=None, most=100, handle=None):
     """It answers with the target: later if that says so, and at length if it says that."""
     loop, faults, writers = asyncio.get_running_loop(), [], []
     loop.set_exception_handler(lambda _, context: faults.append(context))
 
-    def handle(request, exchange):
+    def echo(request, exchange):
         connect.handled += 1
         answer = Answer(200, b"", b"<%b>" % request.target * (10_000 if b"long" in request.target else 1))
         loop.call_later(0.001, exchange.answer, answer) if b"later" in request.target else exchange.answer(answer)
@@ -47,7 +48,7 @@ async def serving(tls=None, most=100):
 
     connect.handled = 0
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        task = asyncio.create_task(server.Server(listener, tls, handle, most).run())
+        task = asyncio.create_task(server.Server(listener, tls, handle or echo, most).run())
         try:
             yield connect
         finally:
@@ -156,3 +157,40 @@ async def test_fuzzed_requests_in_any_pieces_end_with_whole_answers():
                 writer.write_eof()
             assert re.fullmatch(rb"(HTTP/1\.1 (200|400) .*[>\n])?", await rest(reader), re.DOTALL)
             writer.close()
+
+
+@on_uvloop
+async def test_a_trailer_is_no_header():
+    """A proxy adds the visitor's address to the head, and passes its trailers on."""
+    seen = []
+
+    def handle(request, exchange):
+        seen.append(request.headers)
+        exchange.answer(Answer(200, b"", b""))
+
+    head = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n"
+    trailers = b"1\r\nx\r\n0\r\nX-Forwarded-For: 192.0.2.2\r\nUser-Agent: forged\r\n\r\n"
+    async with serving(handle=handle) as connect:
+        reader, _ = await connect(head + trailers + b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        await rest(reader)
+    assert seen == [{b"transfer-encoding": b"chunked", b"x-forwarded-for": b"192.0.2.1"}, {b"connection": b"close"}]
+
+
+@pytest.mark.parametrize("strangers", [1, 30])
+@on_uvloop
+async def test_a_visitor_is_served_between_pipelined_requests(strangers):
+    handled = []
+
+    def handle(request, exchange):
+        if len(handled) == 50:
+            visitor.write(GET % b"visitor")
+        handled.append(request.target)
+        time.sleep(0.001 * (b"/visitor" not in handled))
+        exchange.answer(Answer(200, b"", b""))
+
+    async with serving(handle=handle) as connect:
+        reader, visitor = await connect()
+        for _ in range(strangers):
+            await connect(GET % b"metrics" * 600)
+        await reader.readuntil(b"\r\n\r\n")
+    assert handled.index(b"/visitor") < 100

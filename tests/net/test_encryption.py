@@ -4,8 +4,12 @@ import asyncio
 import contextlib
 import gc
 import random
+import select
+import socket
 import ssl
+import time
 import weakref
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -162,3 +166,45 @@ async def test_an_expired_peer_is_refused_until_it_has_renewed(start, tmp_path, 
     issue(tmp_path)
     own.reload()
     assert await a.call("b", Echo(b"renewed"), Echo, 30) == Echo(b"renewed")
+
+
+def hello_of(context):
+    out = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), out, server_hostname="127.0.0.1").do_handshake()
+    return out.read()
+
+
+def strangers(stack, port, count):
+    connect = partial(socket.create_connection, ("127.0.0.1", port), source_address=("127.0.0.9", 0))
+    return [stack.enter_context(connect()) for _ in range(count)]
+
+
+async def test_a_crowd_of_handshakes_holds_up_neither_calls_nor_new_peers(start, contexts, monkeypatch):  # noqa: F811
+    def slow_hello(session, received, shake_hands=tls.Session.shake_hands):
+        if received == hello:
+            answered.append(time.sleep(0.01))
+        return shake_hands(session, received)
+
+    a, c, _ = [await start(name, tls=contexts) for name in "acb"]
+    await a.call("b", Echo(), Echo, 30)
+    hello, answered = hello_of(contexts.client_context()), []
+    monkeypatch.setattr(tls.Session, "shake_hands", slow_hello)
+    with contextlib.ExitStack() as stack:
+        crowd = strangers(stack, start.ports["b"], 300)
+        await asyncio.sleep(0.1)
+        for each in crowd:
+            each.send(hello)
+        await until(lambda: answered)
+        await asyncio.gather(*(peer.call("b", Echo(), Echo, 30) for peer in (a, c)))
+        assert len(answered) < len(crowd) / 2
+
+
+async def test_silent_strangers_lock_no_peer_out_and_are_dropped(start, contexts, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("kestrel.net.rpc.UNPROVEN_CONNECTIONS", 8)
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    with contextlib.ExitStack() as stack:
+        crowd = strangers(stack, start.ports["b"], 8)
+        await asyncio.sleep(0.1)
+        await a.call("b", Echo(), Echo, 30)
+        await until(lambda: len(select.select(crowd, [], [], 0)[0]) == len(crowd))

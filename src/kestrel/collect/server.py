@@ -29,6 +29,8 @@ CONNECTIONS = 16_000
 _SLICE_BYTES = 2 * KIB
 """The parser is fed this much at a time, and limits are checked in between."""
 _ACCEPTS_IN_A_ROW = 64
+_PIPELINES_S = 0.002
+"""Of each turn of the loop, all pipelined requests together get this long."""
 _STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n".encode() for each in HTTPStatus}
 _COMMON = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
 
@@ -58,6 +60,9 @@ class Connection(asyncio.Protocol):
         """None once no more requests are taken."""
         self._transport: asyncio.Transport | None = None
         self._exchanges: deque[Exchange] = deque()
+        self._unhandled: deque[tuple[Request, Exchange]] = deque()
+        self._has_turn = True
+        """A read's first request is handled at once. Those behind it take turns with other connections'."""
         self._unread = memoryview(b"")
         self._target = b""
         self._headers: dict[bytes, bytes] = {}
@@ -70,6 +75,12 @@ class Connection(asyncio.Protocol):
 
     def finish(self) -> None:
         self._parser = None
+        while self._unhandled:
+            self.server.handle(*self._unhandled.popleft())
+        self.advance()
+
+    def take_turn(self) -> None:
+        self._has_turn = True
         self.advance()
 
     def drop(self) -> None:
@@ -91,6 +102,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._parser:
             self._unread = memoryview(bytes(self._unread) + data if self._unread else data)
+            self._has_turn |= not self._unhandled
             self.advance()
 
     def eof_received(self) -> bool:
@@ -114,12 +126,20 @@ class Connection(asyncio.Protocol):
         while not transport.is_closing():
             if exchanges and exchanges[0].response:
                 transport.write(exchanges.popleft().response)
-            elif self._parser and self._unread and len(exchanges) < PIPELINED and not self._is_blocked:
+            elif self._unhandled and self._has_turn:
+                self._has_turn = False
+                self.server.handle(*self._unhandled.popleft())
+            elif self._parser and self._unread and self._has_room():
                 self._parse_slice(self._parser)
             else:
+                if self._unhandled:
+                    self.server.await_turn(self)
                 self._pace(transport)
                 break
         self._is_advancing = False
+
+    def _has_room(self) -> bool:
+        return len(self._exchanges) < PIPELINED and not (self._unhandled or self._is_blocked)
 
     def _pace(self, transport: asyncio.Transport) -> None:
         if self._parser is None or (self._has_ended and not self._unread):
@@ -155,6 +175,8 @@ class Connection(asyncio.Protocol):
         self._target += part
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        if self._is_in_body:
+            return  # A trailer. A proxy passes it on unchecked, so it could name any address: RFC 9110, 6.5.1.
         name = name.lower()
         self._headers[name] = self._headers[name] + b"," + value if name in self._headers else value
 
@@ -172,7 +194,7 @@ class Connection(asyncio.Protocol):
         if not parser.should_keep_alive() or parser.should_upgrade() or parser.get_http_version() != "1.1":
             self._parser = None
         exchange = Exchange(self, request.method == b"HEAD", b"" if self._parser else b"Connection: close\r\n")
-        self.server.handle(request, exchange)
+        self._unhandled.append((request, exchange))
         self._exchanges.append(exchange)
 
 
@@ -189,6 +211,9 @@ class Server:
         self._listener, self._most_connections = listener, most_connections
         self._connections: OrderedDict[Connection, None] = OrderedDict()
         """The one whose last request is oldest comes first."""
+        self._pipelines: OrderedDict[Connection, None] = OrderedDict()
+        """Those with a request that waits for its turn."""
+        self._is_serving = False
         self._opening: set[asyncio.Task[None]] = set()
         self._read_clocks()
 
@@ -217,6 +242,24 @@ class Server:
 
     def forget(self, connection: Connection) -> None:
         self._connections.pop(connection, None)
+
+    def await_turn(self, connection: Connection) -> None:
+        self._pipelines[connection] = None
+        self._plan_pipelines()
+
+    def _plan_pipelines(self) -> None:
+        if self._pipelines and not self._is_serving:
+            self._is_serving = True
+            asyncio.get_running_loop().call_soon(self._serve_pipelines)
+
+    def _serve_pipelines(self) -> None:
+        until = time.monotonic() + _PIPELINES_S
+        try:
+            while self._pipelines and time.monotonic() < until:
+                self._pipelines.popitem(last=False)[0].take_turn()
+        finally:
+            self._is_serving = False
+            self._plan_pipelines()
 
     def _read_clocks(self) -> None:
         self.now = time.monotonic()

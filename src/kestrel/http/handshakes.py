@@ -77,12 +77,20 @@ class Handshakes:
     Heavy addresses rest for the time that all have taken. Light ones rest only for their own, and so never for a flood.
     """
 
-    def __init__(self, context: ssl.SSLContext, adopt: Adopt, is_overloaded: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        adopt: Adopt,
+        is_overloaded: Callable[[], bool],
+        patience_s: float | None = None,
+    ) -> None:
+        self._patience_s = patience_s or limits.SLOW_REQUEST_S
         self._key_exchange, self._adopt, self._is_overloaded = KeyExchange(context), adopt, is_overloaded
         for each in self._key_exchange.costs_s:
             prepare(each)
         self._crowded_until, self._begun_at = 0.0, deque([-math.inf], _CROWD)
-        self._all: set[_Handshake] = set()
+        self._all: dict[_Handshake, None] = {}
+        """The oldest comes first."""
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
         self._timer: asyncio.Handle | None = None
@@ -93,7 +101,8 @@ class Handshakes:
         return len(self._all)
 
     def add(self, client: socket.socket) -> None:
-        self._all.add(handshake := _Handshake(client, time.monotonic() + limits.SLOW_REQUEST_S))
+        handshake = _Handshake(client, time.monotonic() + self._patience_s)
+        self._all[handshake] = None
         self._enqueue(handshake)
 
     def put_last(self, address: str) -> None:
@@ -105,6 +114,9 @@ class Handshakes:
     def drop_overdue(self, now: float) -> None:
         for handshake in [each for each in self._all if each.deadline < now]:
             self._drop(handshake)
+
+    def drop_oldest(self) -> None:
+        self._drop(next(iter(self._all)))
 
     def close(self) -> None:
         if self._timer is not None:
@@ -208,7 +220,7 @@ class Handshakes:
         except OSError:
             self._drop(handshake)
             return
-        self._all.remove(handshake)
+        del self._all[handshake]
         self._key_exchange.note(context, handshake.cpu_s)
         self._adopt(client, first, session)
 
@@ -217,7 +229,7 @@ class Handshakes:
         self._enqueue(handshake)
 
     def _drop(self, handshake: _Handshake) -> None:
-        self._all.remove(handshake)
+        del self._all[handshake]
         _unwatch(handshake.client)
         if handshake.session is not None:
             handshake.session.end()

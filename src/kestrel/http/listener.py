@@ -46,13 +46,8 @@ class Listener:
 
     async def listen(self, host: str, port: int) -> int:
         """Returns the port, for a caller who passed 0."""
-        loop = asyncio.get_running_loop()
-        bound = await loop.create_server(asyncio.Protocol, host, port, reuse_address=True, start_serving=False)
-        self._sockets = [socket.socket(fileno=os.dup(each.fileno())) for each in bound.sockets]
-        bound.close()
+        self._sockets = await bound_sockets(host, port)
         for each in self._sockets:
-            each.setblocking(False)
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S)
             each.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
             each.listen(CROWD)
@@ -137,6 +132,18 @@ class Listener:
         else:
             return False
         return True
+
+
+async def bound_sockets(host: str, port: int) -> list[socket.socket]:
+    """One for each of the host's addresses. They don't block, and don't listen yet."""
+    loop = asyncio.get_running_loop()
+    bound = await loop.create_server(asyncio.Protocol, host, port, reuse_address=True, start_serving=False)
+    sockets = [socket.socket(fileno=os.dup(each.fileno())) for each in bound.sockets]
+    bound.close()
+    for each in sockets:
+        each.setblocking(False)
+        each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
+    return sockets
 
 
 def _unaccepted(listening: socket.socket) -> int:

@@ -113,7 +113,7 @@ class Connection(asyncio.BufferedProtocol):
         """Why one side took the other for a stranger, although they share a secret."""
         self.encryption: Encryption | None = None
         """Set it before the connection is made."""
-        self.tls_error: OSError | ValueError | None = None
+        self.tls_error: OSError | None = None
         self._identity = identity
         self._counters = counters
         self._take_message = take_message
@@ -135,7 +135,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         try:
             self.encryption.begin(self.transport, self._begin)
-        except (OSError, ValueError) as error:  # The second, for a name that no certificate could hold.
+        except OSError as error:
             self._fail_tls(error)
 
     def _begin(self) -> None:
@@ -143,7 +143,7 @@ class Connection(asyncio.BufferedProtocol):
         self._deadline.cancel()
         self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
 
-    def _fail_tls(self, error: OSError | ValueError) -> None:
+    def _fail_tls(self, error: OSError) -> None:
         self.tls_error = error.with_traceback(None)
         if self.proven:
             _log_refusal(self.peer, str(error), minute=int(time.monotonic()) // 60)

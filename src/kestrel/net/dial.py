@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from kestrel.errors import Unreachable
 from kestrel.hosts import certified_name, look_up
+from kestrel.http.tls import Session
 from kestrel.net.connection import HANDSHAKE_S, Dialled
 from kestrel.net.encryption import Encryption
 
@@ -17,7 +18,11 @@ CONNECT_S = 0.9
 async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) -> None:
     host, port = _split(address)
     sock = await _connect(host, port)
-    connection.encryption = Encryption(tls, certified_name(host)) if tls else None
+    try:
+        connection.encryption = Encryption(Session(tls, sock, certified_name(host)), False) if tls else None
+    except (OSError, ValueError):  # The second, for a name that no certificate could hold.
+        sock.close()
+        raise
     await asyncio.get_running_loop().create_connection(lambda: connection, sock=sock)
     try:
         await connection.greeted.wait()

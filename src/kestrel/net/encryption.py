@@ -18,22 +18,24 @@ _JOINED_BYTES = 16 * 1024
 
 
 class Encryption:
-    """With the name that a peer's certificate must hold, it is the dialling side's. Its methods may raise `OSError`."""
+    """Its methods may raise `OSError`."""
 
     read_bytes = READ_BYTES
 
-    def __init__(self, context: ssl.SSLContext, hostname: str | None = None) -> None:
-        self._context, self._hostname = context, hostname
-        self._on_ready: Callable[[], None] | None = None
+    def __init__(self, session: Session, is_ready: bool) -> None:
+        """The accepting side's handshake is complete already. The dialling side's begins with `begin`."""
+        self._session, self._is_ready = session, is_ready
 
     def begin(self, transport: asyncio.Transport, on_ready: Callable[[], None]) -> None:
         self._transport, self._on_ready = transport, on_ready
-        self._session = Session(self._context, transport.get_extra_info("socket"), self._hostname)
-        self.read(memoryview(b""))
+        if self._is_ready:
+            on_ready()
+        else:
+            self.read(memoryview(b""))
 
     def read(self, received: memoryview) -> bytes:
         """The content of the records that are now whole."""
-        if self._on_ready is None:
+        if self._is_ready:
             return self._session.decrypt(received)
         try:
             answer, is_complete = self._session.shake_hands(bytes(received))
@@ -43,8 +45,8 @@ class Encryption:
         self._transport.write(answer)
         if not is_complete:
             return b""
-        on_ready, self._on_ready = self._on_ready, None
-        on_ready()
+        self._is_ready = True
+        self._on_ready()
         return self._session.decrypt(b"")
 
     def write(self, header: bytes, body: bytes) -> None:

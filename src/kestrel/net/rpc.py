@@ -1,12 +1,15 @@
 """Calls and one-way messages between nodes, addressed by name. Messages are msgspec Structs."""
 
 import asyncio
+import contextlib
 import logging
+import socket
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar, overload
 
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unreachable
+from kestrel.http.tls import Session as TlsSession
 from kestrel.keyring import Keyring
 from kestrel.net import codec
 from kestrel.net.admission import Admission, Unchecked
@@ -18,6 +21,7 @@ from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.session import Session
 from kestrel.net.tls import Tls
+from kestrel.net.tls_port import TlsPort
 from kestrel.topics import topic_of
 
 log = logging.getLogger(__name__)
@@ -70,18 +74,16 @@ class Network:
         self._unproven: dict[Accepted, None] = {}
         self._accepted: dict[tuple[str, bool], Accepted] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._server: asyncio.Server | None = None
+        self._server: asyncio.Server | TlsPort | None = None
         self._is_closed = False
 
     async def start(self, host: str, port: int) -> None:
-        tls = self._tls.server_context() if self._tls else None
-
-        def accept() -> Accepted:
-            connection = Accepted(self._identity, self.counters, self._track, self._take_message, self._receive)
-            connection.encryption = Encryption(tls) if tls else None
-            return connection
-
-        self._server = await asyncio.get_running_loop().create_server(accept, host, port, backlog=4096)
+        if self._tls:
+            self._server = TlsPort(self._tls.server_context(), self._adopt, UNPROVEN_CONNECTIONS)
+            await self._server.listen(host, port)
+        else:
+            loop = asyncio.get_running_loop()
+            self._server = await loop.create_server(self._accept, host, port, backlog=UNPROVEN_CONNECTIONS)
         self.port = self._server.sockets[0].getsockname()[1]
         self._spawn(self._close_idle_links())
 
@@ -153,6 +155,25 @@ class Network:
             log.error("a %s for %s was dropped: %s", type(message).__name__, node, str(error) or "out of memory")
         else:
             link.send(topic_of(type(message)), body)
+
+    def _accept(self, encryption: Encryption | None = None) -> Accepted:
+        connection = Accepted(self._identity, self.counters, self._track, self._take_message, self._receive)
+        connection.encryption = encryption
+        return connection
+
+    def _adopt(self, client: socket.socket, first: bytes, session: TlsSession) -> None:
+        async def connect() -> None:
+            with contextlib.ExitStack() as unless_connected, contextlib.suppress(OSError):
+                unless_connected.callback(client.close)
+                accept = partial(self._accept, Encryption(session, True))
+                await asyncio.get_running_loop().connect_accepted_socket(accept, client)
+                unless_connected.pop_all()
+
+        if first:  # A peer waits for the challenge.
+            self.counters.malformed += 1
+            client.close()
+        else:
+            self._spawn(connect())
 
     def _connected(self) -> None:
         for observer in self._connect_observers:
