@@ -1,5 +1,6 @@
 """An import says which of its rows will not count, or would count twice, or miss a sum."""
 
+import asyncio
 import json
 import random
 import time
@@ -11,8 +12,10 @@ import pyarrow as pa
 import pytest
 
 from kestrel.cli.main import main
+from kestrel.client.delivery import Parcel
 from kestrel.client.transport import Reply, Transport
 from kestrel.errors import Conflict
+from kestrel.loading import loader
 from kestrel.loading.rows import Events
 from kestrel.names import partition_of
 from kestrel.sources import lookups, stored
@@ -51,6 +54,52 @@ def test_a_row_with_an_earlier_events_id_is_a_duplicate_and_fails_if_it_differs(
         assert outcome(load, others) == (1, duplicates, 3)
     rejects = (load.folder / "log.csv.rejects.ndjson").read_text().splitlines()
     assert [json.loads(each)["line"] for each in rejects] == [2, 3, 4] and load.clicks == 4
+
+
+def listed(load):
+    return [(each["file"], each["line"]) for each in map(json.loads, (load.folder / "listed").read_text().splitlines())]
+
+
+def test_the_log_and_not_the_order_of_replies_says_which_row_counts(load, monkeypatch):
+    async def deliver(parcel, *more, real=Parcel.deliver):
+        is_west = b'"west"' in parcel.body
+        if not is_west:
+            await west_is_logged.wait()
+        delivery = await real(parcel, *more)
+        (west_is_logged if is_west else east_is_answered).set()
+        if is_west:
+            await east_is_answered.wait()
+        return delivery
+
+    west_is_logged, east_is_answered = asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(Parcel, "deliver", deliver)
+    files = [load.write([f"1,click,{load.name},{name},{load.minute},,\n"], name, HEADER) for name in ("east", "west")]
+    assert main(["import", *files, "--rejects=listed"]) == 1
+    assert listed(load) == [("east", 2)] and "west, line" not in load._capsys.readouterr().err
+
+
+def test_a_row_whose_id_another_sender_takes_during_the_import_is_listed(load, monkeypatch):
+    async def deliver(parcel, *more, real=Parcel.deliver):
+        assert load.cluster.send([event("2", load.name, "d", type="click", time=load.minute)]).status in (200, 202)
+        return await real(parcel, *more)
+
+    monkeypatch.setattr(Parcel, "deliver", deliver)
+    assert outcome(load, [(n, "c", load.minute, "", "") for n in range(3)], "--rejects=listed") == (1, 1, 1)
+    assert listed(load) == [("log.csv", 4)]
+
+
+def test_a_resumed_import_compares_the_lines_that_it_skips_and_sends_none_of_them(load):
+    assert outcome(load, [(0, "d", load.minute, "", ""), (1, "c", load.minute, "", "")]) == (0, 0, 0)
+    rows = [(n, "c", load.minute, "", "") for n in range(4)]
+    assert outcome(load, rows, "--from-line=5", "--rejects=listed") == (1, 1, 1)
+    assert listed(load) == [("log.csv", 2)] and load.clicks == 3
+
+
+def test_a_repeat_is_no_other_event_if_its_original_was_compared_earlier(load, monkeypatch, small_pieces):
+    monkeypatch.setattr(loader, "COMPARED_ROWS", 8)
+    rows = [(n % 10, "c" if n < 19 else "d", load.minute - 1000 * n, "", "") for n in range(20)]
+    assert outcome(load, rows, "--rejects=listed", "--concurrency=1") == (1, 10, 1)
+    assert listed(load) == [("log.csv", 21)]
 
 
 @pytest.mark.parametrize("words", [["send"], ["import", "--no-wait"]])

@@ -234,7 +234,7 @@ def _layout(args: argparse.Namespace) -> Layout:
 def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, duplicates: Duplicates) -> None:
     for source in sources:
         for part in usable_parts(source, from_line):
-            events = part.events(source.mapping).since(from_line)
+            _, events = part.events(source.mapping).split_at(from_line)
             rejected = list(events.rejects)
             for batch in events.batches(BODY_BYTES):
                 duplicates.add(source.name, batch.lines, decoded := batch.decoded(source.mapping.added_types or ()))
@@ -243,11 +243,10 @@ def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, d
                 sys.stdout.buffer.write(valid.ndjson)
             rejects.add(source.name, sorted(rejected, key=lambda reject: reject.line))
             sys.stdout.buffer.flush()
-            if duplicates.held >= COMPARED_ROWS and (sent := duplicates.take()):
-                duplicates.judge(sent, None, rejects)
+            if duplicates.held >= COMPARED_ROWS:
+                duplicates.judge_by_order(rejects)
         from_line = 1
-    if sent := duplicates.take():
-        duplicates.judge(sent, None, rejects)
+    duplicates.judge_by_order(rejects)
 
 
 async def _load(
@@ -323,7 +322,7 @@ def _explain_stop(loader: Loader, sources: Sequence[Source], cause: BaseExceptio
         index, line = loader.resume_at
         first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "
         unless = "If the cluster has not been restored and loses no data, you can skip what was sent"
-        note(f"{stopped} {unless}: {first}add --from-line {line}")
+        note(f"{stopped} {unless}: {first}add --from-line {line}" if (index, line) > (0, 1) else stopped)
 
 
 async def _show_progress(loader: Loader, sources: Sequence[Source]) -> None:

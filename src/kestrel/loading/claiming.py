@@ -152,12 +152,11 @@ class Claimant:
         body = msgspec.json.encode(trimmed(claim))
         return bool((await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"])
 
-    def parts(self, source: Source, from_line: int) -> Iterator[FilePart]:
-        """Those that were recorded, and that reach `from_line`."""
+    def parts(self, source: Source) -> Iterator[FilePart]:
+        """Those that were recorded."""
         for number, part in enumerate(parts := self._parts[source], 1):
             source.bytes_read = (source.size or 0) * number // len(parts)
-            if part.last_line >= from_line:
-                yield part
+            yield part
 
     async def _ask(self, names: Iterable[str]) -> dict[str, Answer]:
         async def keep_asking() -> None:

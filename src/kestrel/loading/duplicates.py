@@ -1,9 +1,10 @@
 """Finds the rows that will not count because they repeat an id, and among them those that are other events.
 
-The cluster answers for a duplicate as for its original, and judges a late event only after it has answered. So the
-loader compares a run's rows with each other, and asks the partitions about the events that they had before it.
+The cluster answers for a duplicate as for its original, and requests overtake each other. So only the log knows which
+row was the original, and the loader asks it once the rows are durable. A dry run has no log, and goes by their order.
 """
 
+from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -29,25 +30,28 @@ class Sent(NamedTuple):
     """Columns with an entry for each row. Files go by their numbers."""
 
     keys: Keys
+    id_keys: NDArray[np.uint64]
     lines: Integers
     files: NDArray[np.int32]
-    is_repeat: Mask
+    is_skipped: Mask
+    """Whether --from-line leaves it to an earlier run, which may have stopped before it had compared its rows."""
+    ids: pa.ChunkedArray
     advertisers: pa.DictionaryArray
 
 
 class Duplicates:
     def __init__(self) -> None:
-        self.count = 0
-        self.differing = 0
+        self.count = self.differing = self.held = 0
         self.examples: list[tuple[str, int, str]] = []
-        """The file, line and id of the first few that repeat a row of this run."""
+        """The file, line and id of the first few."""
         self.is_complete = True
         """False once ids were forgotten, to bound memory."""
         self.summed: dict[str, tuple[str, ...]] = {}
         """The fields whose amounts are compared, and for which types."""
-        self.held = 0
         self._files: dict[str, int] = {}
         self._sent: list[Sent] = []
+        self._originals = deque[NDArray[np.uint64]](maxlen=REMEMBERED_IDS // COMPARED_ROWS)
+        """For each row that equals its original, the sum of its id and its file's number."""
         self.set_window(Settings().dedup_window_ms)
 
     def set_window(self, milliseconds: int) -> None:
@@ -55,44 +59,56 @@ class Duplicates:
         self.window_ms = milliseconds
         self._ids = Ids(Settings(dedup_window_ms=milliseconds))
 
-    def add(self, name: str, lines: Integers, decoded: Decoded, rejected: Collection[int] = ()) -> None:
+    def add(
+        self, name: str, lines: Integers, decoded: Decoded, rejected: Collection[int] = (), is_skipped: bool = False
+    ) -> None:
         """`rejected` holds the indexes of events that were not written."""
-        if self._ids.remembered >= REMEMBERED_IDS:
-            self.set_window(self.window_ms)
-            self.is_complete = False
         columns, lines = decoded.without(rejected), lines[decoded.indexes[~np.isin(decoded.indexes, [*rejected])]]
-        is_repeat = self._ids.mark_keys(ids := id_keys(columns), columns.minute)
-        if len(found := np.flatnonzero(is_repeat)[: EXAMPLES - len(self.examples)].astype(np.int32)):
-            texts = columns.text("id").take(found).to_arrow().to_pylist()
-            self.examples += [(name, line, id) for line, id in zip(lines[found].tolist(), texts, strict=True)]
-        names = columns.text("advertiser").to_arrow().dictionary_encode()
+        keys = keys_of(columns, (hashes := id_keys(columns))[:, 0], self.summed)
         files = np.full(len(lines), self._files.setdefault(name, len(self._files)), np.int32)
-        self._sent.append(Sent(keys_of(columns, ids[:, 0], self.summed), lines, files, is_repeat, names))
-        self.count, self.held = self.count + int(is_repeat.sum()), self.held + len(lines)
+        ids, names = columns.text("id").to_arrow(), columns.text("advertiser").to_arrow().dictionary_encode()
+        self._sent.append(Sent(keys, hashes, lines, files, np.full(len(lines), is_skipped), ids, names))
+        self.held += len(lines)
 
     def take(self) -> Sent | None:
         """The rows that were added since the last call. They must then be given to `judge`."""
         sent, held, self._sent, self.held = self._sent, self.held, [], 0
         if not held:
             return None
-        *columns, advertisers = zip(*sent, strict=True)
-        keys, lines, files, is_repeat = map(np.concatenate, columns)
-        return Sent(keys, lines, files, is_repeat, pa.chunked_array(advertisers).combine_chunks())
+        *columns, ids, names = zip(*sent, strict=True)
+        return Sent._make([*map(np.concatenate, columns), pa.chunked_array(ids), pa.concat_arrays(names)])
 
-    def judge(self, sent: Sent, earlier: NDArray[np.uint8] | None, rejects: Rejects) -> None:
-        """`earlier` says how each row compares with the cluster's earlier events.
+    def judge(self, sent: Sent, rejects: Rejects, found: NDArray[np.uint8], was_logged: Mask) -> None:
+        """`found` has the log's `Verdict` on each row, and `was_logged` whether its original is from before this run.
 
         Real logs repeat an id with another time or user. So a row that is only `ALIKE` is another event only if its
         file lacks the original.
         """
-        ids, found = sent.keys["id"], np.zeros(len(sent.lines), np.uint8) if earlier is None else earlier
-        self.count += int(np.count_nonzero((found != Verdict.NEW) & ~sent.is_repeat))
-        own = np.flatnonzero(np.isin(ids, ids[sent.is_repeat]) & (found == Verdict.NEW))
-        found[own] = verdicts(sent.keys[own], sent.keys[own], self.window_ms // MINUTE_MS)
-        is_other, alike = found == Verdict.OTHER, np.flatnonzero(found == Verdict.ALIKE)
-        in_file = ids + sent.files.astype(np.uint64)
-        is_other[alike] = ~np.isin(in_file[alike], in_file[found == Verdict.SAME])
-        self.differing += int(is_other.sum())
-        for name, file in self._files.items() if is_other.any() else ():
-            lines = np.sort(sent.lines[is_other & (sent.files == file)]).tolist()
-            rejects.write(name, [Reject(line, _REASON, "") for line in lines])
+        if self._ids.remembered >= REMEMBERED_IDS:
+            self.set_window(self.window_ms)
+            self.is_complete = False
+        ids, is_duplicate, own = sent.keys["id"], np.zeros(len(found), np.bool_), np.flatnonzero(~sent.is_skipped)
+        own = own[(found[own] > Verdict.SAME).argsort(kind="stable")]  # Originals come first.
+        is_duplicate[own] = self._ids.mark_keys(sent.id_keys[own], sent.keys["time"][own] // MINUTE_MS)
+        if len(unlogged := own[found[own] == Verdict.NEW]):
+            unlogged = unlogged[np.isin(ids[unlogged], ids[is_duplicate])]
+            found[unlogged] = verdicts(sent.keys[unlogged], sent.keys[unlogged], self.window_ms // MINUTE_MS)
+        in_file, alike = ids + sent.files.astype(np.uint64), np.flatnonzero(found == Verdict.ALIKE)
+        self._originals.append(in_file[found <= Verdict.SAME])
+        for originals in self._originals if len(alike) else ():
+            alike = alike[~np.isin(in_file[alike], originals)]
+        others = np.append(alike, np.flatnonzero(found == Verdict.OTHER))
+        is_duplicate |= (was_logged | (found > Verdict.SAME)) & ~sent.is_skipped
+        is_duplicate[others] = True
+        self.count, self.differing = self.count + int(is_duplicate.sum()), self.differing + len(others)
+        names = [*self._files]
+        for row in np.flatnonzero(is_duplicate & ~was_logged)[: EXAMPLES - len(self.examples)].tolist():
+            self.examples.append((names[sent.files[row]], int(sent.lines[row]), sent.ids[row].as_py()))
+        for file in np.unique(sent.files[others]).tolist():
+            lines = np.sort(sent.lines[others[sent.files[others] == file]]).tolist()
+            rejects.write(names[file], [Reject(line, _REASON, "") for line in lines])
+
+    def judge_by_order(self, rejects: Rejects) -> None:
+        """Where no log can be asked."""
+        if sent := self.take():
+            self.judge(sent, rejects, np.zeros(len(sent.lines), np.uint8), np.zeros(len(sent.lines), np.bool_))

@@ -18,12 +18,13 @@ from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
+from kestrel.loading.decoded import Decoded
 from kestrel.loading.duplicates import COMPARED_ROWS, Duplicates
 from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Reject
 from kestrel.loading.screening import Screen
-from kestrel.loading.source import Source, check_start, parts_from, read_next
+from kestrel.loading.source import Source, check_start, read_next
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -47,6 +48,7 @@ class Loader:
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
+        self._compared_files = 0
         self._claimant: Claimant | None = None
         self._named: dict[str, Source] = {}
         self._count_again = count_again
@@ -67,8 +69,12 @@ class Loader:
 
     @property
     def resume_at(self) -> tuple[int, int]:
-        """The index of a source and a line in it. All before that is durable or among the rejects."""
-        return min([*self._unfinished, self._next])
+        """The index of a source and a line in it. All before that is durable or among the rejects.
+
+        The next run compares the lines that it skips, but it can't compare a file that is left out.
+        """
+        index, line = min([*self._unfinished, self._next])
+        return (index, line) if index == self._compared_files else (self._compared_files, 1)
 
     async def learn_settings(self, sources: Sequence[Source]) -> None:
         """Call this first. It says which rows are duplicates, and what the cluster counts."""
@@ -107,17 +113,20 @@ class Loader:
         async with task_group() as tasks:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
-            self.sending = False
             if self._claimant:
                 await self._claimant.free_rejected(self._named)
             await self._compare()
+            self.sending = False
             if not wait:
                 following.cancel()
 
     async def _compare(self) -> None:
-        if sent := (duplicates := self._duplicates).take():
-            found = await self.screen.verdicts(sent, duplicates.summed) if self.screen.partitions else None
-            duplicates.judge(sent, found, self.rejects)
+        """Call it with no request in flight, so that no row's original is among the next ones."""
+        if not self.screen.partitions:
+            self._duplicates.judge_by_order(self.rejects)
+        elif sent := self._duplicates.take():
+            self._duplicates.judge(sent, self.rejects, *await self.screen.verdicts(sent, self._duplicates.summed))
+        self._compared_files = self._next[0]
 
     async def _follow_receipts(self) -> None:
         try:
@@ -130,37 +139,49 @@ class Loader:
             raise
 
     async def _send_all(self, sources: Sequence[Source]) -> None:
-        slots = asyncio.Semaphore(self._concurrency)
+        sending: set[asyncio.Task[None]] = set()
+
+        async def until_in_flight(most: int) -> None:
+            while len(sending) > most:
+                sending.difference_update((await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED))[0])
+
         async with task_group() as tasks:
             for index, source in enumerate(sources):
                 self._next = max(self._next, (index, 1))
-                parts = (self._claimant.parts if self._claimant else parts_from)(source, self._next[1])
-                is_noted = bool(self._claimant) or not self.screen.partitions
+                parts = self._claimant.parts(source) if self._claimant else source.parts()
+                is_noted, from_line = bool(self._claimant) or not self.screen.partitions, self._next[1]
                 while part := await read_next(parts):
                     if source.size is None and not self._claimant:  # A pipe may outlast any setting.
                         await self._learn_fields([source])
-                    if part.is_first:
+                    if part.is_first and part.last_line >= from_line:
                         await asyncio.to_thread(check_start, source, part)
                     convert = cache(part.convert if self._claimant else partial(part.events, source.mapping))
-                    if not is_noted:
+                    if not is_noted and part.last_line >= from_line:
                         events = await asyncio.to_thread(convert)
                         is_noted = await self.screen.note_reading(source, events, self._count_again)
                     if self._duplicates.held >= COMPARED_ROWS:
+                        await until_in_flight(0)
                         await self._compare()
-                    await slots.acquire()
+                    await until_in_flight(self._concurrency - 1)
                     while self._receipts.full:
                         await asyncio.sleep(POLL_S)
                     # Not the line after: a line of a JSON document may go on in the next part.
-                    start, self._next = self._next, (index, part.last_line)
+                    start, self._next = self._next, max(self._next, (index, part.last_line))
                     self._unfinished.append(start)
-                    tasks.create_task(self._send(source, convert, start)).add_done_callback(lambda _: slots.release())
+                    sending.add(tasks.create_task(self._send(source, convert, start)))
 
     async def _send(self, source: Source, convert: Callable[[], Events], start: tuple[int, int]) -> None:
-        events = (await asyncio.to_thread(convert)).since(start[1])
+        async def decode(batch: Events) -> Decoded:
+            decoded = await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
+            await self.screen.learn_for(decoded.columns)
+            return decoded
+
+        skipped, events = (await asyncio.to_thread(convert)).split_at(start[1])
+        for batch in skipped.batches(BODY_BYTES):
+            self._duplicates.add(source.name, batch.lines, await decode(batch), is_skipped=True)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
-            lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
-            await self.screen.learn_for(decoded.columns)
+            lines, decoded = batch.lines, await decode(batch)
             parcel = Parcel(bytes(batch.ndjson), len(lines))
             try:
                 delivery = await parcel.deliver(self._client.transport, self._patience)

@@ -93,14 +93,11 @@ class Events:
         rejects = sorted(self.rejects + rejects, key=lambda reject: reject.line)
         return Events(self.lines[keep], self.json.filter(keep), rejects, numeric=self.numeric)
 
-    def since(self, line: int) -> "Events":
-        keep = self.lines >= line
-        rejects = [reject for reject in self.rejects if reject.line >= line]
-        return (
-            self
-            if keep.all() and rejects == self.rejects
-            else Events(self.lines[keep], self.json.filter(keep), rejects)
-        )
+    def split_at(self, line: int) -> tuple["Events", "Events"]:
+        """The events before that line, and the others with their rejects."""
+        at, rejects = self.lines.searchsorted(line), [reject for reject in self.rejects if reject.line >= line]
+        later = Events(self.lines[at:], self.json[at:], rejects) if at or rejects != self.rejects else self
+        return Events(self.lines[:at], self.json[:at]), later
 
     def batches(self, size: int) -> Iterator["Events"]:
         """Runs of at most `size` bytes, or of one event."""

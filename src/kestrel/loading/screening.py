@@ -13,11 +13,11 @@ from kestrel.counting.columns import Columns
 from kestrel.errors import Conflict
 from kestrel.loading.duplicates import Sent
 from kestrel.loading.fingerprints import Hashed, partitions_of
-from kestrel.loading.rows import Events
+from kestrel.loading.rows import Events, Integers, Mask
 from kestrel.loading.source import Source
 from kestrel.names import partition_of
 from kestrel.settings import MINUTE_MS
-from kestrel.sources.wire import KEYS_IN_LOOKUP, LOOKUP_S, Barred, Question, Reading, Verdicts
+from kestrel.sources.wire import KEYS_IN_LOOKUP, LOOKUP_S, Barred, Question, Reading, Verdict, Verdicts
 from kestrel.times import format_time
 
 Call = Callable[[Request], Awaitable[Reply]]
@@ -40,12 +40,15 @@ class Screen:
 
     async def learn(self, partitions: Iterable[int]) -> None:
         async def ask(partition: int) -> None:
-            reply = await self.call(Request("GET", "/v1/sources/barred", {"partition": partition}))
-            self._asked.setdefault(partition, msgspec.convert(reply.json(), Barred))
+            self._asked.setdefault(partition, await self._ask_now(partition))
 
         async with task_group() as tasks:
             for partition in partitions - self._asked.keys():
                 tasks.create_task(ask(partition))
+
+    async def _ask_now(self, partition: int) -> Barred:
+        reply = await self.call(Request("GET", "/v1/sources/barred", {"partition": partition}))
+        return msgspec.convert(reply.json(), Barred)
 
     async def barred(self, part: Hashed) -> Reasons:
         """The rows that their partition would reject."""
@@ -86,17 +89,22 @@ class Screen:
             raise Conflict(f"{source.name} was not sent: {error}") from error
         return bool(reply.json()["noted"])
 
-    async def verdicts(self, sent: Sent, summed: dict[str, tuple[str, ...]]) -> np.ndarray:
-        """How each row compares with the events that the cluster had before this run."""
+    async def verdicts(self, sent: Sent, summed: dict[str, tuple[str, ...]]) -> tuple[np.ndarray, Mask]:
+        """How each durable row compares with the first logged event of its id, and whether that preceded this run."""
 
-        async def ask(home: int) -> None:
+        async def ask_twice(home: int) -> None:
             own = await asyncio.to_thread(
                 lambda: (rows := np.flatnonzero(homes == home))[times[rows].argsort(kind="stable")]
             )
+            await ask(home, own, self._asked[home].position)
+            was_logged[own] = found[own] != Verdict.NEW
+            await ask(home, own[~was_logged[own]], (await self._ask_now(home)).position)
+
+        async def ask(home: int, own: Integers, through: int) -> None:
             size = KEYS_IN_LOOKUP
             while len(some := own[:size]):
                 names = advertisers.take(np.flatnonzero(np.bincount(codes[some]))).to_pylist()
-                question = Question(home, self._asked[home].position, names, sent.keys.take(some).tobytes(), summed)
+                question = Question(home, through, names, sent.keys.take(some).tobytes(), summed)
                 request = Request("POST", "/v1/imports/originals", body=msgspec.json.encode(question), silence=LOOKUP_S)
                 rows = np.frombuffer(msgspec.convert((await self.call(request)).json(), Verdicts).rows, np.uint8)
                 found[some[: len(rows)]] = rows
@@ -104,8 +112,8 @@ class Screen:
 
         advertisers, codes = sent.advertisers.dictionary, sent.advertisers.indices.to_numpy()
         homes = np.array([partition_of(name, self.partitions) for name in advertisers.to_pylist()])[codes]
-        found, times = np.zeros(len(homes), np.uint8), sent.keys["time"]
+        found, was_logged, times = np.zeros(len(homes), np.uint8), np.zeros(len(homes), np.bool_), sent.keys["time"]
         async with task_group() as tasks:
             for home in np.flatnonzero(np.bincount(homes)).tolist():
-                tasks.create_task(ask(home))
-        return found
+                tasks.create_task(ask_twice(home))
+        return found, was_logged

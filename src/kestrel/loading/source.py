@@ -276,19 +276,13 @@ class Source:
         return "ndjson" if says_lines else "csv"
 
 
-def parts_from(source: Source, from_line: int) -> Generator[FilePart]:
+def usable_parts(source: Source, from_line: int = 1) -> Iterator[FilePart]:
     """The parts that reach that line."""
     with closing(source.parts()) as parts:
         for part in parts:
             if part.last_line >= from_line:
+                check_start(source, part)
                 yield part
-
-
-def usable_parts(source: Source, from_line: int = 1) -> Iterator[FilePart]:
-    with closing(parts_from(source, from_line)) as parts:
-        for part in parts:
-            check_start(source, part)
-            yield part
 
 
 def check_start(source: Source, part: FilePart) -> None:
