@@ -2,16 +2,18 @@
 
 import asyncio
 import errno
+import json
 import os
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from kestrel.client import AsyncClient, Client
+from kestrel.client import AsyncClient, Client, SenderStats
 from kestrel.client.diskqueue import DiskBacklog
-from tests.client.fake_gateway import event
+from tests.client.fake_gateway import FakeGateway, event
 
 NOWHERE = "http://127.0.0.1:1"
 
@@ -92,7 +94,7 @@ async def test_a_failed_sync_fails_every_put_that_waited_for_it(tmp_path, monkey
     errors = [OSError(errno.EIO, "I/O error")]
 
     def fsync(_):
-        while sender.stats.waiting < 3:
+        while errors and sender.stats.waiting < 3:
             time.sleep(0.001)
         if errors:
             raise errors.pop()
@@ -104,3 +106,57 @@ async def test_a_failed_sync_fails_every_put_that_waited_for_it(tmp_path, monkey
         await sender.put(event(3))
         await sender.close(timeout=0)
     assert all(isinstance(each, OSError) for each in outcomes)
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("is_blocking", [False, True])
+async def test_a_put_that_raises_is_never_sent(tmp_path, monkeypatch, is_blocking, is_reopened):
+    """Bug 2020. The sync takes long enough for the batch to leave, and then fails."""
+    failing = threading.Event()
+
+    def fsync(_):
+        if failing.is_set():
+            time.sleep(0.05)
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def put(number):
+        await (asyncio.to_thread(sender.put_if_room, event(number)) if is_blocking else sender.put(event(number)))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.problems = [503] * 1000 * is_reopened
+        sender = client.sender(queue_dir=tmp_path, linger=60 if is_reopened else 0.001)
+        await put(0)
+        failing.set()
+        assert sender.offer(event(1))
+        with pytest.raises(OSError, match="could not be synced"):
+            await put(2)
+        failing.clear()
+        await sender.sync()
+        await put(3)
+        if is_reopened:
+            await sender.close(timeout=0)
+            gateway.problems = []
+            sender = client.sender(queue_dir=tmp_path)
+        await sender.close()
+    assert set(gateway.written) == {"e0", "e1", "e3"} and sender.stats == SenderStats(0, 0, len(gateway.written), 0)
+
+
+def test_an_event_that_cannot_be_erased_from_its_file_is_still_not_sent(tmp_path, monkeypatch):
+    def pwrite(*_):
+        raise OSError(errno.EIO, "I/O error")
+
+    backlog = DiskBacklog(100, tmp_path, Counter())
+    batch, _ = backlog.add(b'{"e0"}'), backlog.add(b'{"e1"}')
+    monkeypatch.setattr(os, "pwrite", pwrite)
+    backlog.withdraw(batch, b'{"e0"}')
+    assert (backlog.read(batch), backlog.count) == (([b'{"e1"}'], []), 1)
+    backlog.close()
+
+
+async def test_line_ends_in_an_events_json_do_not_cut_it_up(tmp_path):
+    """Bug 2019."""
+    async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
+        sender = client.sender(queue_dir=tmp_path)
+        assert await sender.put_while_room([json.dumps(event(n), indent=2).encode() for n in range(2)]) == 2
+    assert gateway.written == ["e0", "e1"] and sender.stats == SenderStats(0, 0, 2, 0)

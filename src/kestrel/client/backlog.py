@@ -23,6 +23,15 @@ class Batch:
     """None of its events was taken before this."""
     files: set[Path] = field(default_factory=set)
     """The queue files that must stay for as long as it does."""
+    undecided: int = 0
+    """How many of its events would be withdrawn if their sync failed. It is not sent until there are none."""
+    withdrawn: list[bytes] = field(default_factory=list)
+    """Withdrawn events that could not be erased from its file."""
+
+
+def _one_line(event: bytes) -> bytes:
+    """Requests and queue files hold one event on each line. In JSON, a line end can only be white space."""
+    return event.replace(b"\n", b" ")
 
 
 class Backlog:
@@ -39,18 +48,30 @@ class Backlog:
         self.count = 0
         self.size = 0
 
-    def add(self, event: bytes) -> None:
-        """A signal handler may raise amid this. The event may then be sent or not, and no other is affected."""
+    def add(self, event: bytes) -> Batch:
+        """Returns the event's batch.
+
+        A signal handler may raise amid this. The event may then be sent or not, and no other is affected.
+        """
         if self._filling is None:
             self._filling = Batch(self._next_number)
             self._next_number += 1
         try:
-            self._append(self._filling, event)
-            if self._filling.size >= self._batch_bytes:
+            self._append(batch := self._filling, _one_line(event))
+            if batch.size >= self._batch_bytes:
                 self._seal()
         except BaseException:
             self._seal()
             raise
+        return batch
+
+    def withdraw(self, batch: Batch, event: bytes) -> None:
+        """Undoes `add`, before the batch is read."""
+        self._erase(batch, event := _one_line(event))
+        batch.count -= 1
+        batch.size -= len(event)
+        self.count -= 1
+        self.size -= len(event)
 
     @property
     def has_old(self) -> bool:
@@ -133,6 +154,9 @@ class Backlog:
 
     def _store(self, batch: Batch, event: bytes) -> None:
         batch.events.append(event)
+
+    def _erase(self, batch: Batch, event: bytes) -> None:
+        batch.events.remove(event)
 
     def _store_copy(self, batch: Batch, events: Sequence[bytes], sources: Sequence[Batch]) -> None:
         batch.events = list(events)

@@ -1,7 +1,8 @@
 """A backlog on disk, which outlives its process.
 
 Each batch is one file: the line `kestrel-queue 1`, then a line `CRC32 JSON` for each event, with the checksum in 8 hex
-digits. A file is only appended to, and is deleted once all its events have an outcome or lie in another file.
+digits. A file is only appended to, unless a `put` fails and blanks its line. It is deleted once all its events have an
+outcome or lie in another file.
 """
 
 import fcntl
@@ -129,6 +130,16 @@ class DiskBacklog(Backlog):
     def _store(self, batch: Batch, event: bytes) -> None:
         self._write(batch, _checked(event) + b"\n")
 
+    def _erase(self, batch: Batch, event: bytes) -> None:
+        """Overwrites its line with empty ones, which readers skip."""
+        try:
+            with self._path(batch).open("r+b") as file:
+                if (start := file.read().rfind(line := b"\n%b\n" % _checked(event))) >= 0:
+                    os.pwrite(file.fileno(), b"\n" * len(line), start)
+                    self._unsynced.add(self._path(batch))
+        except OSError:
+            batch.withdrawn.append(event)
+
     def _write(self, batch: Batch, line: bytes) -> None:
         written = 0
         try:
@@ -164,6 +175,9 @@ class DiskBacklog(Backlog):
         except FileNotFoundError:
             return [], [Rejection(b"", f"deleted from the disk queue ({path.name}), so not sent")] * batch.count
         events, damaged = parse(content)
+        for event in batch.withdrawn:
+            with suppress(ValueError):
+                events.remove(event)
         reason = f"cut short or damaged in the disk queue ({path.name}), so not sent"
         return events, [Rejection(event, reason) for event in damaged]
 

@@ -21,15 +21,15 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from inspect import currentframe
 from itertools import chain, takewhile
 from pathlib import Path
 from traceback import walk_stack
-from typing import Self, TypedDict
+from typing import Self, TypedDict, TypeVar
 
 from kestrel.client.backlog import Backlog, Batch
 from kestrel.client.backoff import Backoff
@@ -49,6 +49,7 @@ from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.limits import KIB, MIB
 
 log = logging.getLogger("kestrel.client")
+T = TypeVar("T")
 
 SYNC_S = 0.1
 CHECK_S = 0.005
@@ -186,6 +187,9 @@ class AsyncSender:
 
     def offer(self, event: Event) -> bool:
         """Takes the event unless the buffer is full. Never waits, and is safe from any thread."""
+        return self._take(event, is_undecided=False) is not None
+
+    def _take(self, event: Event, is_undecided: bool) -> tuple[Batch, bytes] | None:
         check_process(self._process)
         encoded = encode_event(event)
         with self._lock:
@@ -193,47 +197,71 @@ class AsyncSender:
                 raise KestrelError("this sender is closed")
             if self._failure is not None:
                 raise self._failure
-            return self._add_if_room(encoded)
+            if (batch := self._add_if_room(encoded)) is None:
+                return None
+            batch.undecided += is_undecided
+            return batch, encoded
 
-    def _add_if_room(self, encoded: bytes) -> bool:
+    def _add_if_room(self, encoded: bytes) -> Batch | None:
         size = self._fresh.size + self._retries.size + self._refused.size + self._held.size + self._deferred.size
-        if size and size + len(encoded) > self._buffer_bytes:
-            return False
-        self._fresh.add(encoded)
-        return True
+        return None if size and size + len(encoded) > self._buffer_bytes else self._fresh.add(encoded)
 
-    async def put_while_room(self, lines: list[bytes]) -> int:
-        """Takes events, each a line of JSON, until the disk queue is full. Returns their number after one sync.
+    @contextmanager
+    def _deciding(self, batch: Batch, encoded: bytes) -> Iterator[None]:
+        """Around the sync of an undecided event. If that fails, its caller may log the hit again under another id."""
+        try:
+            yield
+        except OSError:
+            with self._lock:
+                self._fresh.withdraw(batch, encoded)
+            raise
+        finally:
+            with self._lock:
+                batch.undecided -= 1
 
+    async def put_while_room(self, events: list[bytes]) -> int:
+        """Takes events, each in JSON, until the disk queue is full. Returns their number after one sync.
+
+        After an `OSError` they may still be sent, so this is for events whose ids stay the same when they come again.
         A sender that has stopped still takes them, for the next sender of its queue.
         """
         failures = self._syncs.failures
         with self._lock:
             if self.closed:
                 raise KestrelError("this sender is closed")
-            taken = sum(1 for _ in takewhile(self._add_if_room, lines))
+            taken = sum(1 for _ in takewhile(self._add_if_room, events))
         if taken:
             await self._syncs.wait(failures)
         return taken
 
     async def put(self, event: Event, timeout: float | None = None) -> None:
-        """Takes the event, and syncs it if there is a disk queue. Raises BufferFull if no room comes in time."""
-        failures = self._syncs.failures
-        if not self.offer(event) and not await self._until(lambda: self.offer(event), timeout):
+        """Takes the event, and syncs it if there is a disk queue. Raises BufferFull if no room comes in time.
+
+        After `BufferFull` or `OSError`, the event is not sent.
+        """
+
+        def take() -> tuple[int, Batch, bytes] | None:
+            failures = self._syncs.failures
+            return (failures, *taken) if (taken := self._take(event, is_undecided=self.has_queue)) else None
+
+        if not (taken := take() or await self._until(take, timeout)):
             raise BufferFull(f"the sender's buffer is full{self._why()}")
-        if self._queue_dir:
-            await self._syncs.wait(failures)
+        if self.has_queue:
+            failures, batch, encoded = taken
+            with self._deciding(batch, encoded):
+                await self._syncs.wait(failures)
 
     def put_if_room(self, event: Event) -> bool:
-        """As `offer`, but blocks its thread until the event is synced."""
+        """As `put`, but it blocks its thread, and doesn't wait for room."""
         failures = self._syncs.failures
-        if (is_taken := self.offer(event)) and self._queue_dir:
-            self._syncs.run(failures)
-        return is_taken
+        if (taken := self._take(event, is_undecided=self.has_queue)) and self.has_queue:
+            with self._deciding(*taken):
+                self._syncs.run(failures)
+        return taken is not None
 
     def check_unlocked(self) -> None:
         """A signal handler runs amid its thread's work, and would wait for ever for a lock that this work holds."""
-        own = {vars(AsyncSender)["offer"].__code__, vars(AsyncSender)["stats"].fget.__code__}
+        own = {vars(AsyncSender)["_take"].__code__, vars(AsyncSender)["stats"].fget.__code__}
         if any(frame.f_code in own for frame, _ in walk_stack(currentframe())):
             if not self._lock.acquire(timeout=LOCKED_S):
                 raise KestrelError(
@@ -296,17 +324,18 @@ class AsyncSender:
     def _why(self) -> str:
         return f": {self._obstacle}" if self._obstacle else ""
 
-    async def _until(self, done: Callable[[], bool], timeout: float | None) -> bool:
+    async def _until(self, done: Callable[[], T], timeout: float | None) -> T | None:
+        """Returns the first true result, or None on a timeout."""
         deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
         self._flushing += 1
         try:
-            while not done():
+            while not (result := done()):
                 if self._failure is not None:
                     raise self._failure
                 if time.monotonic() >= deadline:
-                    return False
+                    return None
                 await asyncio.sleep(CHECK_S)
-            return True
+            return result
         finally:
             self._flushing -= 1
 
@@ -366,6 +395,8 @@ class AsyncSender:
     async def _try(
         self, backlog: Backlog, taken: list[Batch], backoff: Backoff, tasks: asyncio.TaskGroup, hurried: bool = False
     ) -> None:
+        while any(batch.undecided for batch in taken):
+            await asyncio.sleep(CHECK_S)
         batches, contents, sent_at = [], [], time.monotonic()
         for batch in taken:
             try:
