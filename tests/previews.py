@@ -10,7 +10,7 @@ from kestrel.slowpath.comparing import compare
 def preview(store: Any, blocks: Any, schedule: Any, number: int, start: int, end: int, frozen: Any = ()) -> dict:
     """What it would add to the four counts in the exact minutes [start, end), where that is not zero."""
     changes = defaultdict(dict)
-    for (advertiser, campaign), before, after in compare(store, blocks, schedule, number, start, end, frozen):
+    for advertiser, campaign, before, after, _ in compare(store, blocks, schedule, number, start, end, frozen):
         if before != after:
             changes[advertiser][campaign] = tuple(map(sub, after[:4], before[:4]))
     return dict(changes)

@@ -45,7 +45,7 @@ class Accountant:
             assert self.world.propose(record)
 
     def draft(self, period: Period | str) -> tuple[Invoice, Book | None]:
-        """Of the next invoice to issue, which may not yet be the period's own."""
+        """The period's own invoice. The record also books those that only adjust."""
         timeline = self.world.timeline
         job = replace(Drafting.of(timeline, 0, self.advertiser, period), archives=timeline.select("archive"))
         job = replace(job, rules={epoch.number: epoch for _, epoch in timeline.schedule})
@@ -53,14 +53,12 @@ class Accountant:
         for _, epoch in timeline.schedule:
             if epoch.number in booking.unpinned:
                 self._write(SHARED, epoch_key(epoch.number), encode(epoch))
-        return next(iter(draft_invoices(self.world.store, job)[0].values())), booking.record
+        return [*draft_invoices(self.world.store, job)[0].values()][-1], booking.record
 
     def issue(self, start: int, end: int) -> Invoice:
-        while True:
-            invoice, record = self.draft((start, end))
-            assert record is None or self.world.propose(record)
-            if not invoice.only_adjusts:
-                return invoice
+        invoice, record = self.draft((start, end))
+        assert record is None or self.world.propose(record)
+        return invoice
 
     def shown(self, invoice: Invoice) -> dict[str, Any]:
         """As the API gives it."""

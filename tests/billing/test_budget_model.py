@@ -78,7 +78,7 @@ class Client(Accountant):
     def verdict(self, invoice: Invoice) -> dict:
         """Through the jobs of `verify`."""
         store, timeline = self.world.store, self.world.timeline
-        name, books = invoice_id(0, self.advertiser, invoice, timeline.level), View.of(timeline, self.advertiser)
+        name, books = invoice_id(0, self.advertiser, invoice), View.of(timeline, self.advertiser)
         files, shared, recounts = timeline.select("archive"), View.of(timeline, SHARED), {}
         for basis in (each for each in verifying.read_bases(store, books, name) if each.period[0] >= timeline.floor):
             recounts[basis.period] = verifying.NOTHING_COUNTED
@@ -249,7 +249,8 @@ class Pacer:
         return self._tracker._last.is_behind
 
     def spend(self, asked: float = math.inf) -> dict:
-        written = self._update(ReadSpend(0, None, None), asked)
+        while not (written := self._update(ReadSpend(0, None, None), asked)).advertisers:
+            assert self.is_behind
         listed = json.loads(b"[%b]" % b"".join(written.advertisers).replace(FRESHNESS, b'"stale":false'))
         owners = ((each["advertiser"], *own) for each in listed for own in [("", each), *each["campaigns"].items()])
         return {(name, owner): own for name, owner, own in owners if "state" in own}
@@ -315,9 +316,11 @@ def test_the_stream_spend_and_the_report_follow_the_rule(
     assert spent > 10
 
 
-def clicks(world: World, campaign: str, minute: int, count: int = 1, advertiser: str = "a1") -> None:
+def clicks(
+    world: World, campaign: str, minute: int, count: int = 1, advertiser: str = "a1", publisher: str = "p1"
+) -> None:
     click = {"type": "click", "advertiser": advertiser, "campaign": campaign, "time": minute * MINUTE_MS}
-    world.accept([click | {"id": f"{world.random.random()}", "publisher": "p1"} for _ in range(count)])
+    world.accept([click | {"id": f"{world.random.random()}", "publisher": publisher} for _ in range(count)])
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -449,6 +452,33 @@ def test_after_a_recount_new_events_go_first_and_as_of_waits_for_all(tmp_path: P
     assert {each["state"] for each in pacer.spend(asked=0).values()} == {"spent"}
     pacer.look()
     assert (len(pacer.closed), pacer.as_of) == (6, world.now)
+
+
+@pytest.mark.parametrize("advertiser", ["a4", None])
+async def test_a_read_of_spend_after_a_recount_lets_the_stream_go_on(tmp_path: Path, monkeypatch, advertiser) -> None:
+    """Bug 2059. Each job reads only one advertiser's earlier days again."""
+    monkeypatch.setattr(meter, "PATIENT_S", 0)
+    monkeypatch.setattr(leader, "MOST_BEHIND_S", math.inf)
+    monkeypatch.setattr(leader, "with_rates", AsyncMock())
+    world, names = World(tmp_path, 0), [f"a{number}" for number in range(8)]
+    tracker = Pacer(world)._tracker
+    for name in names:
+        Client(world, name, "UTC", cpc="1").budget("c1", "total", "2", START - HISTORY)
+    for _ in range(3):
+        world.now += 24 * 60 * MINUTE_MS
+        world.settle()
+    with leading(world):
+        await tracker._write(ReadStates(0, None), math.inf)
+        for name in names:
+            clicks(world, "c1", START, 2, name)
+        world.settle()
+        read = asyncio.create_task(tracker.read(ReadSpend(0, advertiser, None)))
+        await asyncio.sleep(0)
+        async with tracker._turn:  # As the stream's next look would take it.
+            assert tracker._last.is_behind
+        listed = json.loads(b"[%b]" % (await read).advertisers.first.replace(FRESHNESS, b'"stale":false'))
+    states = {each["advertiser"]: each["campaigns"]["c1"]["state"] for each in listed}
+    assert states == dict.fromkeys([advertiser] if advertiser else names, "spent")
 
 
 def test_a_leader_that_returns_never_takes_back_what_another_announced(tmp_path: Path, monkeypatch) -> None:

@@ -155,7 +155,7 @@ def test_verifying_finds_overdelivery_that_the_pinned_balances_do_not_give(tmp_p
     invoice, _ = shop.draft((FIRST, FIRST + 1))
     forged = replace(invoice, total="6.00", charge=replace(invoice.charge, overdelivery=()))
     books = View.of(shop.world.timeline, "a1")
-    assert shop.world.propose(Book("a1", books.version, invoice_id(0, "a1", forged, 7), encode(forged)))
+    assert shop.world.propose(Book("a1", books.version, invoice_id(0, "a1", forged), encode(forged)))
     verdict = shop.verdict(forged)
     assert not verdict["ok"] and verdict["differences"][0]["recounted"] == {"overdelivery": "-2.00"}
 

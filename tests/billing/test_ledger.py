@@ -267,11 +267,11 @@ def test_late_events_in_an_old_currency_do_not_hold_up_the_invoice_that_was_aske
     clerk = Accountant(busy_world(tmp_path))
     clerk.issue(START - HISTORY, START)
     clerk.set_rates(EUR, START)
-    for only_adjusts in True, False:
-        amend(clerk.world)
-        draft, record = clerk.draft((START, START + 1))
-        assert clerk.world.propose(record)
-        assert draft.only_adjusts == only_adjusts
+    amend(clerk.world)
+    _, record = clerk.draft((START, START + 1))
+    amend(clerk.world)
+    assert clerk.world.propose(record)
+    assert [each.only_adjusts for each in clerk.issued] == [False, True, False]
     assert len(clerk.issued[-1].other_currencies) == 1
 
 

@@ -31,11 +31,9 @@ class Clerk(Accountant):
         return month_range(month, zone_named(self.tz))
 
     def bill(self, period: Period | str) -> Invoice:
-        while True:
-            invoice, record = self.draft(period)
-            assert record is None or self.world.propose(record)
-            if not invoice.only_adjusts:
-                return invoice
+        invoice, record = self.draft(period)
+        assert record is None or self.world.propose(record)
+        return invoice
 
 
 @pytest.mark.parametrize("tz", ["America/Los_Angeles", "Asia/Tokyo"])

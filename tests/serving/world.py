@@ -9,6 +9,7 @@ from typing import Any
 from kestrel.counting.decode import Router
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fold import Fold
+from kestrel.epochs.restating import compare_totals, only_changed
 from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
 from kestrel.serving.windows import Query
@@ -114,7 +115,15 @@ class World:
         end = replay.governs or END_OF_TIME
         blocks, *_ = count_range(self.store, 0, self.settings, archives, replay.epoch, *scope, end)
         assert self.propose(records.Staged(number, *scope, END_OF_TIME, blocks))
-        self.propose(self.random.choices((records.Activate, records.Switch, records.Cancel), (4, 8, 1))[0](number))
+        kind = self.random.choices((records.Activate, records.Switch, records.Cancel), (4, 8, 1))[0]
+        self.propose(self.switch() if kind is records.Switch and timeline.books else kind(number))
+
+    def switch(self) -> records.Switch:
+        """With what the replay changes, from which invoices take their causes."""
+        timeline, replay = self.timeline, self.timeline.replay
+        blocks, number = timeline.campaign_blocks(replay.start, END_OF_TIME), replay.epoch.number
+        scope = timeline.schedule, number, replay.start, timeline.exact_until, timeline.frozen()
+        return records.Switch(number, (), only_changed(compare_totals(self.store, blocks, *scope)))
 
     def compact(self) -> None:
         if job := plan_compaction(self.timeline):

@@ -15,7 +15,7 @@ from kestrel.archive.query import CountsReader
 from kestrel.billing import days
 from kestrel.billing.books import Billable, Period, View
 from kestrel.billing.budgets import REACH, Plan
-from kestrel.billing.caps import ZERO, Amounts, Balances, Shares
+from kestrel.billing.caps import OWN, ZERO, Amounts, Balances, Shares
 from kestrel.billing.money import EXACT, Price
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Tariff
@@ -44,6 +44,10 @@ class Spent(Struct, array_like=True):
     shares: Shares
     totals: dict[str, tuple[int, Decimal]]
     """`Balances.totals` at its end."""
+
+    @property
+    def costs(self) -> Amounts:
+        return {name: EXACT.add(each.billed, each.overdelivery) for name, each in self.shares.items() if name != OWN}
 
 
 class History(Struct, frozen=True):
@@ -190,16 +194,16 @@ def balances_at(
 
 
 def keep_expiring(
-    store: FileStore, history: History, books: View, plan: Plan, billed: Iterable[Period], until: int
+    store: FileStore, history: History, books: View, plan: Plan, periods: Iterable[Period], until: int
 ) -> Iterator[Entry]:
     """The entries for the minutes from the last filing up to `until`.
 
-    They are cut wherever `days.carry` cuts, so that no invoice can ever begin or end within one.
+    `periods` are the invoiced ones and those of `days.cut_days`, so no invoice can ever begin or end within an entry.
     """
     first = max(history.first_unkept(plan.tariff), min((block.start for block in history.blocks), default=until))
     if first >= until:
         return
-    edges = {edge for period in billed for edge in period if first - REACH < edge < until}
+    edges = {edge for period in periods for edge in period if first - REACH < edge < until}
     cuts = sorted({*plan.stretches(max(0, first - REACH), until, [plan.tariff.tz]), *edges})
     began = cuts[bisect_right(cuts, first) - 1]
     bounds = [first, *cuts[bisect_right(cuts, first) :], until]
@@ -211,6 +215,14 @@ def keep_expiring(
             kept = spent[-1] if start == first and spent and spent[-1].start >= began else Spent(start, end, {}, {})
             balances.bill(start, plan.at(start), each, kept.shares)
             yield (books.advertiser, _key(kept.start)), encode(Spent(kept.start, end, kept.shares, balances.totals))
+
+
+def check_unsplit(store: FileStore, books: View, period: Period, invoiced: Iterable[Period]) -> None:
+    """After a change of zone, release 0.7.0 could keep two uninvoiced days in one entry. They are billed together."""
+    for edge in set(period).difference(*invoiced):
+        for each in read_spent(store, books, edge - REACH, edge):
+            if edge < each.end:
+                raise days.splits(each.start, each.end)
 
 
 def _key(start: int) -> str:

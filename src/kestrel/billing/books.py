@@ -154,6 +154,8 @@ class Invoice(Positioned, frozen=True, array_like=True):
     credits: Annotated[tuple[Credit, ...], levels.Since(7)] = ()
     budget_changes: Annotated[int, levels.Since(7)] = 0
     """How many changes of budgets were known."""
+    last_restated: Annotated[int, levels.Since(8)] = 0
+    """The epoch of the last replay that had changed any count in the partition. Zero if none was known."""
 
     @property
     def digits(self) -> int:

@@ -1,13 +1,13 @@
 """Dated budgets. They arrive with rates, but are stored beside them, so that they neither split nor end a price.
 
-A budget holds until the next later change of that same budget, or of the currency.
+A budget holds until the next later change of that same budget. A change of currency must name it again.
 """
 
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Literal, NamedTuple, TypeVar
 
 from msgspec import UNSET, Struct
@@ -23,7 +23,7 @@ from kestrel.billing.tariff import Tariff
 from kestrel.errors import Expired, Invalid
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, zone_named
-from kestrel.settings import DAY_MINUTES, MINUTE_MS
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.times import format_minute
 
@@ -69,12 +69,12 @@ class Plan:
                 own[owner, kind] = _Setting(Decimal(text) if text else None, zone, change.currency)
                 self.zones.add(zone)
         self.zones.discard("")
-        self._currency_starts = {
+        self.currency_starts = {
             start
             for start in tariff.starts()[1:]
             if tariff.at(start).rates.currency != tariff.at(start - 1).rates.currency
         }
-        self._starts = sorted({0, *self.settings, *self._currency_starts})
+        self._starts = sorted({0, *self.settings, *self.currency_starts})
         self._index, self._terms = -1, Terms(0, {})
 
     def __bool__(self) -> bool:
@@ -89,6 +89,21 @@ class Plan:
         """No earlier minute counts towards a budget."""
         return max(0, min(change.start for change in self.changes) - REACH) // DAY_MINUTES * DAY_MINUTES
 
+    def first_to_matter(self, start: int, end: int) -> int:
+        """No earlier minute's counts change what [start, end) is billed."""
+        if self._first_total < end:
+            return self.first_minute
+        return min((day_of(start, zone)[0] for zone in self.zones), default=start)
+
+    @cached_property
+    def _first_total(self) -> int:
+        totals = (each.start for each in self.changes for _, kind, text in each.limits if text and kind == "total")
+        return min(totals, default=END_OF_TIME)
+
+    def not_before_last_change(self, now: int) -> int:
+        """Whichever clock dated the last change of a price or budget, the next one must not begin before it."""
+        return max(now, self.tariff.latest.set_at or 0, *(change.set_at for change in self.changes))
+
     def as_of(self, revision: int, changes: int) -> "Plan":
         """What an invoice knew."""
         return Plan(self.changes[:changes], self.tariff.as_of(revision))
@@ -100,14 +115,14 @@ class Plan:
         if index > self._index:
             since, owners = self._terms.currency_since, dict(self._terms.limits)
             for start in self._starts[self._index + 1 : index + 1]:
-                if start in self._currency_starts:
+                if start in self.currency_starts:
                     since, owners = start, {}
                 self._apply(owners, start)
             self._index, self._terms = index, Terms(since, owners)
         return self._terms
 
     def currency_since(self, minute: int) -> int:
-        return max((start for start in self._currency_starts if start <= minute), default=0)
+        return max((start for start in self.currency_starts if start <= minute), default=0)
 
     def _apply(self, owners: dict[str, Limits], start: int) -> None:
         for (owner, kind), (limit, zone, _) in self.settings.get(start, {}).items():
@@ -129,7 +144,7 @@ class Plan:
         if self and start < self.first_minute < end:
             cuts.add(self.first_minute)
         for zone in self.zones.union(zones):
-            cuts.update(_midnights(start if zones else max(start, self.first_minute), end, zone))
+            cuts.update(midnights(start if zones else max(start, self.first_minute), end, zone))
         return sorted(cuts)
 
     def shown(self, rates: Rates, minute: int) -> Rates:
@@ -144,7 +159,8 @@ class Plan:
 
 
 @lru_cache(maxsize=1024)
-def _midnights(start: int, end: int, zone: str) -> list[int]:
+def midnights(start: int, end: int, zone: str) -> list[int]:
+    """The first minute of each day of [start, end), or of its part in that range."""
     return edges(start, end, "day", zone_named(zone))[:-1] if start < end else []
 
 
@@ -176,6 +192,14 @@ class Order(NamedTuple):
     is_dated: bool
     """Then a budget that holds already is stored too, so that an earlier date doesn't reach past this one."""
 
+    @property
+    def sets_daily(self) -> bool:
+        return any(text for (_, kind), text in self.named.items() if kind == "day")
+
+    def counts_from(self, zone: str) -> int:
+        """A daily budget counts its whole day."""
+        return day_of(self.start, zone)[0] if self.sets_daily else self.start
+
 
 def revise_budgets(
     before: Plan | None, tariff: Tariff, orders: Sequence[Order], by: Author | None, now: int, floor: int
@@ -187,13 +211,13 @@ def revise_budgets(
     stored = Plan(changes, tariff)  # Enough for `_changed`: of several orders, each has a date of its own.
     for order in sorted(orders, key=lambda order: order.start):
         revision = tariff.at(order.start)
-        _require_every_budget(before, changes, tariff, order)
         if changed := [*_changed(stored, order)]:
             _require_whole_day(before, order, tariff.tz, now, floor)
             number, currency = len(changes) + 1, revision.rates.currency
             changes.append(BudgetChange(number, order.start, now, currency, tariff.tz, changed, by))
             entries[f"{BUDGETS_KEY}-{number}"] = encode(changes[-1])
-    _check_currencies(plan := Plan(changes, tariff))
+    _require_every_budget(before, plan := Plan(changes, tariff))
+    _check_currencies(plan)
     if entries and sum(start >= floor for start in plan.settings) > limits.RATE_CHANGES + 1:
         raise Invalid(f"an advertiser's budgets may change {limits.RATE_CHANGES:,} times within retention, and no more")
     return entries if before or not entries else entries | {BUDGETS_KEY: encode(True)}
@@ -203,49 +227,47 @@ def _changed(plan: Plan, order: Order) -> Iterator[tuple[str, Literal["day", "to
     revision, holding = plan.tariff.at(order.start), plan.at(order.start).limits
     currency, stored = revision.rates.currency, plan.settings.get(order.start, {})
     for (owner, kind), text in sorted(order.named.items()):
-        limit = None if text is None else in_minor_units(text, _name(owner, kind), currency, revision.digits)
+        limit = None if text is None else in_minor_units(text, budget_name(owner, kind), currency, revision.digits)
         new, own = (
             _Setting(limit, plan.tariff.tz if text and kind == "day" else "", currency),
             holding.get(owner, NO_LIMITS),
         )
         old = _Setting(own.day, own.zone, currency) if kind == "day" else _Setting(own.total, "", currency)
-        if new != stored.get((owner, kind), None if order.is_dated else old):
+        if new != stored.get((owner, kind), None if order.is_dated or order.start in plan.currency_starts else old):
             yield owner, "day" if kind == "day" else "total", text
 
 
-def _name(owner: str, kind: str) -> str:
+def budget_name(owner: str, kind: str) -> str:
     return f"the {'daily' if kind == 'day' else 'total'} budget" + (f" of campaign {owner!r}" if owner != OWN else "")
 
 
-def _require_every_budget(before: Plan | None, changes: list[BudgetChange], tariff: Tariff, order: Order) -> None:
-    """A budget of 100 dollars must neither become one of 100 yen, nor end unnoticed."""
-    start = order.start
-    currency, was = tariff.at(start).rates.currency, (before.tariff if before else tariff).at(start).rates.currency
-    if before and was != currency and (not start or tariff.at(start - 1).rates.currency != currency):
-        holding = {**(Plan(changes, tariff).at(start - 1).limits if start else {}), **before.at(start).limits}
-    elif (
-        start and (was := tariff.at(start - 1).rates.currency) != currency and not (before and _changes(before, start))
-    ):
-        holding = {**Plan(changes, tariff).at(start - 1).limits}
-    else:
-        return
-    lacking = [
-        _name(owner, kind)
-        for owner, own in holding.items()
-        for kind, limit in (("day", own.day), ("total", own.total))
-        if limit is not None and (owner, kind) not in order.named
-    ]
-    if lacking:
-        more = f" and {len(lacking) - _NAMED:,} more" if len(lacking) > _NAMED else ""
-        raise Invalid(
-            f"the currency changes from {was} to {currency}, but {', '.join(lacking[:_NAMED])}{more} would have no "
-            f"limit in {currency}; give every budget again in the same request, or end it with null (`none`)"
+def _require_every_budget(before: Plan | None, plan: Plan) -> None:
+    """A budget of 100 dollars must neither become one of 100 yen, nor end unnoticed.
+
+    A request can also bring about a later change of currency, or date a budget before one.
+    """
+    lapsed = {(start, key) for start, keys in _lapsing(before) for key in keys} if before else set()
+    for start, keys in _lapsing(plan):
+        if lacking := [budget_name(*key) for key in keys if (start, key) not in lapsed]:
+            was, currency = (plan.tariff.at(minute).rates.currency for minute in (start - 1, start))
+            more = f" and {len(lacking) - _NAMED:,} more" if len(lacking) > _NAMED else ""
+            raise Invalid(
+                f"the currency changes from {was} to {currency} at {format_minute(start)}, but "
+                f"{', '.join(lacking[:_NAMED])}{more} would have no limit in {currency}; give every budget again "
+                "from that time, first or in the same request, or end it there with null (`none`)"
+            )
+
+
+def _lapsing(plan: Plan) -> Iterator[tuple[int, list[tuple[str, str]]]]:
+    """Each change of currency, with the budgets that hold until then and that it doesn't name."""
+    for start in sorted(plan.currency_starts):
+        holding = (
+            (owner, kind)
+            for owner, own in plan.at(start - 1).limits.items()
+            for kind, limit in (("day", own.day), ("total", own.total))
+            if limit is not None
         )
-
-
-def _changes(plan: Plan, minute: int) -> bool:
-    """Whether the currency changes there."""
-    return plan.currency_since(minute) == minute
+        yield start, [key for key in holding if key not in plan.settings.get(start, ())]
 
 
 def _check_currencies(plan: Plan) -> None:
@@ -254,8 +276,9 @@ def _check_currencies(plan: Plan) -> None:
         for (owner, kind), each in settings.items():
             if each.limit is not None and each.currency != currency:
                 raise Invalid(
-                    f"{_name(owner, kind)} from {format_minute(start)} is in {each.currency}, and that minute would be "
-                    f"priced in {currency}; give it again with that date in the same request, or first end it there"
+                    f"{budget_name(owner, kind)} from {format_minute(start)} is in {each.currency}, and that minute "
+                    f"would be priced in {currency}; give it again with that date in the same request, or first end "
+                    "it there"
                 )
 
 
@@ -265,20 +288,23 @@ def is_kept_for_all(minute: int, now: int) -> bool:
 
 
 def _require_whole_day(before: Plan | None, order: Order, zone: str, now: int, floor: int) -> None:
-    if before is None or not any(text for (_, kind), text in order.named.items() if kind == "day"):
+    if before is None or not order.sets_daily:
         return
     start, end = day_of(order.start, zone)
     is_billable = before.tariff.priced_from < floor and (before.tariff.opened or 0) < floor
-    is_kept = is_kept_for_all(floor, now) or before.at(start).limits
-    if start < floor and is_billable and not (is_kept and _is_cut_at(before, start, order.start, zone)):
+    if start < floor and is_billable and not _is_kept(before, start, order.start, zone, now):
         raise Expired(
             f"a daily budget counts its whole day, and the minutes before {format_minute(floor)} have expired; "
             f"date it from {format_minute(end)} or later"
         )
 
 
-def _is_cut_at(plan: Plan, midnight: int, minute: int, zone: str) -> bool:
-    """Whether expired minutes were kept apart at the midnight that begins this minute's day in the zone."""
-    return any(own.zone == zone for own in plan.at(minute).limits.values()) or all(
-        day_of(midnight, each)[0] == midnight for each in plan.tariff.zones_since(midnight)
-    )
+def _is_kept(plan: Plan, midnight: int, minute: int, zone: str, now: int) -> bool:
+    """Whether the books have what each expired minute of this minute's day billed, apart from the day before.
+
+    Every filing of them came before now. So if one would keep the day's first minute for all, each has done so.
+    """
+    if any(own.zone == zone for own in plan.at(minute).limits.values()):
+        return True
+    is_cut = all(day_of(midnight, each)[0] == midnight for each in plan.tariff.zones_since(midnight))
+    return is_cut and (is_kept_for_all(midnight, now) or bool(plan.at(midnight).limits))

@@ -121,6 +121,16 @@ class Balances(Struct, array_like=True):
             total = limits.since, max(ZERO, EXACT.subtract(limits.total, used if since == limits.since else ZERO))
         return day, total
 
+    def correct(self, minute: int, terms: Terms, amounts: Mapping[str, Decimal]) -> None:
+        """Adds amounts, of either sign, that owners were billed up to this minute apart from the rule."""
+        self.turn_to(minute, terms)
+        for owner, amount in amounts.items():
+            for _, billed in self.days.values():
+                billed[owner] = max(ZERO, EXACT.add(billed.get(owner, ZERO), amount))
+            if (limits := terms.limits.get(owner, NO_LIMITS)).total is not None:
+                used = kept[1] if (kept := self.totals.get(owner)) and kept[0] == limits.since else ZERO
+                self.totals[owner] = limits.since, max(ZERO, EXACT.add(used, amount))
+
     def bill(self, start: int, terms: Terms, costs: Mapping[str, Decimal], shares: Shares) -> Decimal:
         """Bills the campaigns' costs in the next *stretch*: minutes from `start` with the same terms and days.
 

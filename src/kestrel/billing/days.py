@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
 from kestrel.billing import ledger
 from kestrel.billing.books import Count, Period, View
@@ -34,7 +35,16 @@ def first_billable(timeline: Timeline, tariff: Tariff) -> int:
     return filed_until(timeline) if timeline.carried_from is None else timeline.carried_from
 
 
-def carry(
+class Day(NamedTuple):
+    """Uninvoiced minutes that the books keep as one, so that no invoice can begin or end among them."""
+
+    start: int
+    end: int
+    so_far: Count | None
+    """What earlier filings have kept of it."""
+
+
+def cut_days(
     store: FileStore,
     timeline: Timeline,
     blocks: Sequence[FileRef],
@@ -42,25 +52,35 @@ def carry(
     tariff: Tariff,
     billed: Sequence[Period],
     until: int,
-) -> Iterator[Entry]:
-    """The entries for the advertiser's uninvoiced traffic from the last filing up to a minute.
-
-    A day that the floor is passing through is written again, with a later end, by each filing that adds to it.
-    """
+) -> list[Day]:
+    """The days that the uninvoiced minutes from the last filing up to a minute belong to."""
     filed, zone = filed_until(timeline), zone_named(tariff.tz)
     earliest = max(filed, min(block.start for block in blocks)) - REACH
     gaps = outside(billed, max(earliest, first_billable(timeline, tariff)), until)
-    days = [day for gap in gaps for day in pairwise(edges(*gap, "day", zone)) if day[1] > filed]
-    unfiled = [(max(start, filed), end) for start, end in days]
-    counts = count_periods(store, timeline, blocks, books.advertiser, unfiled, tariff)
     last = next(reversed(read_days(store, books, filed - REACH, filed)), None)
-    for (start, end), count in zip(days, counts.values(), strict=True):
+
+    def day(start: int, end: int) -> Day:
+        if last and start <= last.start:
+            return Day(last.start, end, last)
+        # After a change of zone, the last day may reach into this one.
+        return Day(max(start, last.end) if last else start, end, None)
+
+    return [day(start, end) for gap in gaps for start, end in pairwise(edges(*gap, "day", zone)) if end > filed]
+
+
+def carry(
+    store: FileStore, timeline: Timeline, blocks: Sequence[FileRef], books: View, tariff: Tariff, days: Sequence[Day]
+) -> Iterator[Entry]:
+    """The entries for those of the days that have new traffic.
+
+    A day that the floor is passing through is written again, with a later end, by each filing that adds to it.
+    """
+    unfiled = [(max(day.start, filed_until(timeline)), day.end) for day in days]
+    counts = count_periods(store, timeline, blocks, books.advertiser, unfiled, tariff)
+    for (start, end, so_far), count in zip(days, counts.values(), strict=True):
         if not any(any(part.values()) for part in count.parts.values()):
             continue
-        if last and start <= last.start:
-            day = combined((last.start, end), [last, count], tariff)
-        else:  # After a change of zone, the last day may reach into this one.
-            day = combined((max(start, last.end) if last else start, end), [count], tariff)
+        day = combined((start, end), [so_far, count] if so_far else [count], tariff)
         yield (books.advertiser, _key(day.start)), encode(day)
         if any(tariff.at(first).has_prices for first in day.parts):
             yield index_day(books.advertiser, day.start, day.end)
@@ -77,11 +97,15 @@ def check_carried(store: FileStore, timeline: Timeline, books: View, tariff: Tar
     for edge in period if until else ():
         for day in _billable_days(store, books, tariff, edge - REACH, edge):
             if edge < day.end:
-                raise Conflict(
-                    f"the period splits {format_minute(day.start)} to {format_minute(day.end)}, which has expired and "
-                    "is kept only as one day's counts; bill all of that day, or none of it"
-                )
+                raise splits(day.start, day.end)
     return until
+
+
+def splits(start: int, end: int) -> Conflict:
+    return Conflict(
+        f"the period splits {format_minute(start)} to {format_minute(end)}, which has expired and "
+        "is kept only as one day's counts; bill all of that day, or none of it"
+    )
 
 
 def carried_until(timeline: Timeline, period: Period) -> int:

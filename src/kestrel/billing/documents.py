@@ -45,10 +45,10 @@ def new_rates(new: NewPrices, until: int | None) -> Pieces:
 
 def current_rates(store: FileStore, books: View, now: int) -> Pieces:
     """Those of the next minute: what a PUT without a date has just set, or would replace."""
-    tariff = read_tariff(store, books)
-    if (minute := next_minute(tariff, now)) < tariff.priced_from:
+    plan = read_plan(store, books, tariff := read_tariff(store, books))
+    if (minute := next_minute(tariff, plan.not_before_last_change(now))) < tariff.priced_from:
         raise NotFound(f"advertiser {books.advertiser} has no rates before {format_minute(tariff.priced_from)}")
-    return as_json(read_plan(store, books, tariff).shown(tariff.rates_at(minute), minute))
+    return as_json(plan.shown(tariff.rates_at(minute), minute))
 
 
 def rate_history(store: FileStore, books: View, now: int, since: int, shows_author: bool) -> Pieces:
@@ -71,7 +71,8 @@ def rate_history(store: FileStore, books: View, now: int, since: int, shows_auth
         if (size := size + len(encoded)) > HISTORY_BYTES:
             raise Invalid(f"the history would take over {HISTORY_BYTES // limits.MIB} MiB; give a later `from`")
         history.append(msgspec.Raw(encoded))
-    about = {"advertiser": books.advertiser, "next_minute": format_minute(next_minute(tariff, now))}
+    minute = next_minute(tariff, plan.not_before_last_change(now))
+    about = {"advertiser": books.advertiser, "next_minute": format_minute(minute)}
     return as_json(about | {"version": books.version, "history": history})
 
 

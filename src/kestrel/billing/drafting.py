@@ -1,14 +1,14 @@
 """Works out what to book for new rates or an invoice. It runs in a worker, so no event loop decodes either."""
 
 from collections.abc import Iterable, Mapping
-from functools import cache
+from functools import cache, partial
 from pickle import PickleBuffer
 
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import budgets, charges, credits, days, documents, ledger
+from kestrel.billing import balances, budgets, charges, credits, days, documents, ledger
 from kestrel.billing.balances import History
 from kestrel.billing.books import (
     CREDIT,
@@ -23,11 +23,13 @@ from kestrel.billing.books import (
     ids_by_period,
     period_id,
 )
+from kestrel.billing.changes import Changes, Replayed, replays_of
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
-from kestrel.billing.late import EpochChanges, duplicates_versions, late_events
+from kestrel.billing.late import EpochChanges, duplicates_versions, late_events, late_records
 from kestrel.billing.money import RATES_KEY, RESIDENT_KEYS, NewRates, Rates, check_types
-from kestrel.billing.overdelivery import Capper
+from kestrel.billing.overbilling import check_within_budgets
+from kestrel.billing.overdelivery import Capper, Walk
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise, with_entries
 from kestrel.billing.volumes import write_volume
@@ -54,8 +56,8 @@ LOGGED_BYTES = 128 * limits.KIB
 class Booking(Struct, frozen=True):
     record: Book | None
     """None if there is nothing to write."""
-    answer: documents.Pieces | None
-    """For the client, once the record has taken effect. None if more has to be booked first."""
+    answer: documents.Pieces
+    """For the client, once the record has taken effect."""
     is_dry_run: bool = False
     unpinned: list[int] = []
     """The epochs whose rules the books lack, and that verifying an invoice will need."""
@@ -85,6 +87,7 @@ class Drafting(Struct, frozen=True):
     unjudged: list[Unjudged]
     versions: dict[int, set[int]]
     """By epoch, whose ideas of a duplicate it has."""
+    replays: list[Replayed]
     archives: list[FileRef] | None = None
     rules: dict[int, Epoch] | None = None
     """The scheduled epochs in full. They come with `archives`."""
@@ -99,29 +102,29 @@ class Drafting(Struct, frozen=True):
         # It only says which epochs are pinned, and one may be pinned twice.
         shared = replace(shared, volumes=[volume for volume in shared.volumes if volume.name not in timeline.absent])
         versions = {epoch.number: duplicates_versions(epoch) for _, epoch in timeline.schedule}
-        unjudged = timeline.unjudged(advertiser)
-        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, unjudged, versions)
+        unjudged, replays = timeline.unjudged(advertiser), replays_of(timeline, advertiser)
+        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, unjudged, versions, replays)
 
 
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
     new = decode_json(bytes(body), NewRates)
     new.check()
     written = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns, new.prices or UNSET, new.budgets)
-    (rates, named), tariff = budgets.split_budgets(written), _tariff(store, job)
+    (rates, named), (job, tariff, plan) = budgets.split_budgets(written), _read_terms(store, job)
     check_types(rates, job.types)
     minute = _first_minute(job, tariff, new.start)
     until = tariff.next_change(minute) if tariff else None
     answer = documents.new_rates(NewPrices(written, None if new.start is None else minute), until)
     orders = [budgets.Order(minute, named, new.start is not None)]
     if job.if_done:
-        return _done(store, job, tariff, [Change(minute, rates)], orders, new.tz, answer)
+        return _done(job, plan, [Change(minute, rates)], orders, new.tz, answer)
     entries = revise(tariff, [Change(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
-    entries |= _budget_entries(store, job, tariff, entries, orders)
-    return Booking(_rates_record(store, job, tariff, entries, minute), answer)
+    entries |= _budget_entries(job, plan, entries, orders)
+    return Booking(_rates_record(store, job, tariff, entries, orders, new.tz), answer)
 
 
 def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
-    order, tariff = decode_json(bytes(body), RatesEdits), _tariff(store, job)
+    order, (job, tariff, plan) = decode_json(bytes(body), RatesEdits), _read_terms(store, job)
     editor = Editor(tariff, zone := (tariff.tz if tariff else "UTC") if order.tz is None else order.tz)
     zone_named(zone)
     edits, orders = dict[int, RatesEdit](), []
@@ -142,7 +145,7 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         check_types(change.rates, job.types)
     answer = documents.as_json({"notes": editor.notes})
     if job.if_done and not order.dry_run:
-        return _done(store, job, tariff, changes, orders, zone, answer)
+        return _done(job, plan, changes, orders, zone, answer)
     issued = job.books.invoices(store, Heading)
     entries = revise(tariff, changes, job.by, job.now, job.floor, issued)
     if tariff and not entries and zone != tariff.tz:
@@ -150,10 +153,10 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         last = tariff.starts()[-1]
         restated = Change(last, replace(tariff.rates_at(last), tz=zone))
         entries = revise(tariff, [restated], job.by, job.now, job.floor, issued)
-    entries |= _budget_entries(store, job, tariff, entries, orders)
+    entries |= _budget_entries(job, plan, entries, orders)
     if order.dry_run:
         return Booking(None, answer, is_dry_run=True)
-    return Booking(_rates_record(store, job, tariff, entries, min(edits, default=None)), answer)
+    return Booking(_rates_record(store, job, tariff, entries, orders, zone), answer)
 
 
 def book_credit(store: FileStore, job: Pricing, new: credits.NewCredit, shows_author: bool) -> Booking:
@@ -163,29 +166,33 @@ def book_credit(store: FileStore, job: Pricing, new: credits.NewCredit, shows_au
 
 
 def _budget_entries(
-    store: FileStore, job: Pricing, tariff: Tariff | None, prices: Mapping[str, bytes], orders: list[budgets.Order]
+    job: Pricing, before: budgets.Plan | None, prices: Mapping[str, bytes], orders: list[budgets.Order]
 ) -> dict[str, bytes]:
-    before = budgets.read_plan(store, job.books, tariff) if tariff else None
-    return budgets.revise_budgets(before, with_entries(tariff, prices), orders, job.by, job.now, job.floor)
+    tariff = with_entries(None if before is None else before.tariff, prices)
+    return budgets.revise_budgets(before, tariff, orders, job.by, job.now, job.floor)
 
 
 def _done(
-    store: FileStore,
     job: Pricing,
-    tariff: Tariff | None,
+    plan: budgets.Plan | None,
     changes: list[Change],
     orders: list[budgets.Order],
     zone: str,
     answer: documents.Pieces,
 ) -> Booking:
+    tariff = None if plan is None else plan.tariff
     has_prices = tariff and tariff.tz == zone and all(tariff.has(each.start, each.rates) for each in changes)
-    if not has_prices or _budget_entries(store, job, tariff, {}, orders):
+    if not has_prices or _budget_entries(job, plan, {}, orders):
         raise not_done(f"the rates of {job.books.advertiser}")
     return Booking(None, answer, is_dry_run=True)
 
 
-def _tariff(store: FileStore, job: Pricing) -> Tariff | None:
-    return read_tariff(store, job.books) if RATES_KEY in job.books.unfiled else None
+def _read_terms(store: FileStore, job: Pricing) -> tuple[Pricing, Tariff | None, budgets.Plan | None]:
+    """With the job at a time that is not before any earlier change."""
+    if RATES_KEY not in job.books.unfiled:
+        return job, None, None
+    plan = budgets.read_plan(store, job.books, read_tariff(store, job.books))
+    return replace(job, now=plan.not_before_last_change(job.now)), plan.tariff, plan
 
 
 def _first_minute(job: Pricing, tariff: Tariff | None, written: str | int | None) -> int:
@@ -201,9 +208,15 @@ def _first_minute(job: Pricing, tariff: Tariff | None, written: str | int | None
 
 
 def _rates_record(
-    store: FileStore, job: Pricing, tariff: Tariff | None, entries: Mapping[str, bytes], start: int | None
+    store: FileStore,
+    job: Pricing,
+    tariff: Tariff | None,
+    entries: Mapping[str, bytes],
+    orders: list[budgets.Order],
+    zone: str,
 ) -> Book | None:
-    """First rates record the floor, so they are void if it has moved."""
+    """It is void if a minute that it depends on expires meanwhile. First rates record the floor itself."""
+    start = min((max(job.floor, each.counts_from(zone)) for each in orders), default=None)
     return record_of(store, job.partition, job.books, entries, start if tariff else job.floor) if entries else None
 
 
@@ -222,20 +235,19 @@ def show_issued(
 
 
 def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
-    """Of one invoice at most. Those that only adjust come before the period's own."""
+    """One record books the period's invoice and those that only adjust, since a budget holds only for their sum."""
     drafts, is_issued = draft_invoices(store, job)
-    name = [*drafts][-1 if dry_run else 0]
-    invoice, is_dry_run = drafts[name], dry_run and not is_issued
-    answer = None
-    if not invoice.only_adjusts:
-        answer = documents.invoice(store, job.books, name, invoice, shows_author, is_dry_run)
+    (name, invoice), is_dry_run = [*drafts.items()][-1], dry_run and not is_issued
+    answer = documents.invoice(store, job.books, name, invoice, shows_author, is_dry_run)
     if is_issued or dry_run:
         return Booking(None, answer, is_dry_run)
-    verifiable = (charge for charge in charges.charges_of(invoice) if charge.start >= job.timeline.floor)
+    charged = (charge for each in drafts.values() for charge in charges.charges_of(each))
+    verifiable = (charge for charge in charged if charge.start >= job.timeline.floor)
     epochs = sorted({number for charge in verifiable for _, _, number in charge.epochs})
     pinned = job.shared.holding(store, {*map(epoch_key, epochs)})
     settled = job.timeline.settled if invoice.start < job.timeline.counts_floor else None
-    record = record_of(store, job.partition, job.books, {name: encode(invoice)}, invoice.start, settled)
+    entries = {name: encode(each) for name, each in reversed(drafts.items())}
+    record = record_of(store, job.partition, job.books, entries, invoice.start, settled)
     return Booking(record, answer, unpinned=[each for each in epochs if epoch_key(each) not in pinned])
 
 
@@ -260,17 +272,23 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     unsettled = {each.period: each.carried_until for each in issued.values() if not each.only_adjusts}
     unsettled = {each: until for each, until in unsettled.items() if each not in counts} | {period: carried_until}
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
-    subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
-    late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
-    changes = EpochChanges(store, timeline.schedule, job.shared, job.rules)
-    since = charges.Since(late, cache(changes.sums), cache(changes.may_admit), timeline.incomplete_in)
+    restated = job.replays[-1].epoch if job.replays and timeline.level >= 8 else 0
+    subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until, restated)
+    changes = Changes(timeline, job.replays, late_records(store, timeline, job.archives, books.advertiser))
+    late = late_events(store, changes.late, job.shared, job.versions)
+    epochs = EpochChanges(store, timeline.schedule, job.shared, job.rules)
+    since = charges.Since(late, cache(epochs.sums), cache(epochs.may_admit), timeline.incomplete_in)
     waiting, caps = credits.waiting(credits.read_credits(store, books), issued.values()), None
     if plan := budgets.read_plan(store, books, tariff):
         history = History.of(timeline, job.blocks)
+        if carried_until:
+            balances.check_unsplit(store, books, period, ids_by_period(issued))
         if (first := history.first_counted(plan)) < (last := max(end for _, end in counts)):
             timeline.check_complete(first, last, books.advertiser)
-        caps = Capper(store, history, books, plan, counts, issued.values(), timeline.switched)
+        walk = partial(Walk, store, history, books, counts=counts, unknown={})
+        caps = Capper(walk, plan, period, issued.values(), changes, history.start)
     drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting)
+    check_within_budgets(plan, issued.values(), drafts.values())
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
         ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)

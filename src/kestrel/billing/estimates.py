@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
-from kestrel.archive.series import Series
+from kestrel.archive.series import Series, split_key
 from kestrel.archive.tally import count_parts
 from kestrel.billing import balances, charges, ledger
 from kestrel.billing.balances import History
@@ -30,7 +30,7 @@ from kestrel.counting.schedule import between, replay_end
 from kestrel.counting.spaces import MARK
 from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME, Settings
-from kestrel.slowpath.comparing import served_and_staged, totals_by_campaign
+from kestrel.slowpath.comparing import changed_campaigns, served_and_staged, totals_by_campaign
 from kestrel.slowpath.replay import screen_range
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
@@ -206,9 +206,13 @@ def _compare(
     end: int,
     frozen: Sequence[Range],
 ) -> dict[str, Parts]:
-    """The same for the exact minutes, from blocks. They are one part, under the number 0."""
-    found = defaultdict[str, Parts](dict)
-    for sides in totals_by_campaign(store, served_and_staged(blocks, schedule, epoch, start, end, frozen)):
+    """The same for the exact minutes, from blocks. They are one part, under the number 0.
+
+    The part is empty if the changes cancel out. They may yet lie under different prices and budgets.
+    """
+    shown = served_and_staged(blocks, schedule, epoch, start, end, frozen)
+    found = defaultdict[str, Parts](dict, {split_key(key)[0]: {0: {}} for key in changed_campaigns(store, shown)})
+    for sides in totals_by_campaign(store, shown):
         for advertiser, parts in _differences(*sides).items():
             found[advertiser].setdefault(0, {}).update(parts[0])
     return dict(found)

@@ -117,19 +117,10 @@ def file_books(store: FileStore, job: Filing) -> Filed:
     billed = read_billed(store, job.volumes, new, timeline.settled - budgets.REACH)
     traffic = Traffic(store, job.blocks, timeline.schedule)
     history = balances.History.of(timeline, job.blocks)
-    is_recent = budgets.is_kept_for_all(job.until, timeline.time)
     for advertiser, books in sorted(job.books.items()):
         if RATES_KEY in books.unfiled:
             own = billed.get(advertiser, [])
-            new += _expired_counts(store, job, books, own, traffic)
-            expiring = history.start, job.until
-            if (
-                (is_recent or budgets.has_budgets(books))
-                and expiring[0] < job.until
-                and traffic.exists(advertiser, expiring)
-            ):
-                plan = budgets.read_plan(store, books, read_tariff(store, books))
-                new += balances.keep_expiring(store, history, books, plan, [each.period for each in own], job.until)
+            new += _expired(store, job, books, own, traffic, history)
             kept = min([kept, *(max(each.start, each.carried_until) for each in own if each.end > job.until)])
 
     merged = _to_merge(job.volumes, len(new))
@@ -141,20 +132,30 @@ def file_books(store: FileStore, job: Filing) -> Filed:
     return Filed(tuple(volume.name for volume in merged), added, keys, job.until, kept, timeline.position)
 
 
-def _expired_counts(
-    store: FileStore, job: Filing, books: View, billed: list[Listed], traffic: Traffic
+def _expired(
+    store: FileStore, job: Filing, books: View, billed: list[Listed], traffic: Traffic, history: balances.History
 ) -> Iterator[Entry]:
+    """The counts of the minutes that expire, and what budgets made of them."""
     timeline, periods = job.timeline, [each.period for each in billed]
     expired = {each.period: each.carried_until for each in billed if timeline.settled < each.end <= job.until}
-    gaps = outside(periods, days.filed_until(timeline), job.until)
-    has_uninvoiced = any(traffic.exists(books.advertiser, gap) for gap in gaps)
-    if not expired and not has_uninvoiced:
+    has_uninvoiced = any(traffic.exists(books.advertiser, gap) for gap in outside(periods, history.start, job.until))
+    has_outcome = (
+        (budgets.has_budgets(books) or budgets.is_kept_for_all(job.until, timeline.time))
+        and history.start < job.until
+        and traffic.exists(books.advertiser, (history.start, job.until))
+    )
+    if not (expired or has_uninvoiced or has_outcome):
         return
     tariff = read_tariff(store, books)
     for count in days.count_billed(store, timeline, job.blocks, books, tariff, expired).values():
         yield (books.advertiser, final_key(count.start)), encode(count)
     if has_uninvoiced:
-        yield from days.carry(store, timeline, job.blocks, books, tariff, periods, job.until)
+        uninvoiced = days.cut_days(store, timeline, job.blocks, books, tariff, periods, job.until)
+        yield from days.carry(store, timeline, job.blocks, books, tariff, uninvoiced)
+        periods += ((day.start, day.end) for day in uninvoiced)
+    if has_outcome:
+        plan = budgets.read_plan(store, books, tariff)
+        yield from balances.keep_expiring(store, history, books, plan, periods, job.until)
 
 
 def _to_merge(volumes: list[FileRef], rows: int) -> list[FileRef]:

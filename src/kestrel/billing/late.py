@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.scan import Selection
 from kestrel.billing.books import Epochs, Period, View, epoch_key
+from kestrel.billing.changes import LateRecords
 from kestrel.billing.charges import LateEvents
 from kestrel.billing.stored import decode
 from kestrel.counting.epoch import LISTS, Epoch, Schedule, Summed
@@ -28,14 +29,27 @@ def duplicates_versions(epoch: Epoch) -> set[int]:
     return {duplicates_version(piece.definition) for _, piece in epoch.pieces()}
 
 
-def late_events(
-    store: FileStore,
-    timeline: Timeline,
-    archives: Sequence[FileRef] | None,
-    advertiser: str,
-    shared: View,
-    scheduled: Mapping[int, set[int]],
-) -> LateEvents:
+def late_records(
+    store: FileStore, timeline: Timeline, archives: Sequence[FileRef] | None, advertiser: str
+) -> LateRecords:
+    @cache
+    def count(period: Period, after: int) -> Mapping[str, int] | None:
+        lost = (each.file for each in timeline.absent.values() if each.file.kind == "archive")
+        if period[0] < timeline.floor or any(after < file.last and file.overlaps(*period) for file in lost):
+            return None
+        if archives is None:
+            raise NeedsArchives("the causes of an adjustment depend on raw records")
+        selection, found = Selection(Minutes(*period), after, timeline.archived, [advertiser]), Counter[str]()
+        for part in selection.parts(store, archives):
+            records = selection.read(part, ("campaign", "duplicate"))
+            new = records["campaign"].filter(pc.invert(records["duplicate"]))
+            found.update({each["values"]: each["counts"] for each in pc.value_counts(new).to_pylist()})
+        return found
+
+    return count
+
+
+def late_events(store: FileStore, records: LateRecords, shared: View, scheduled: Mapping[int, set[int]]) -> LateEvents:
     """`scheduled` has the `duplicates_versions` of the schedule's epochs. Those that were billed are in `shared`."""
 
     @cache
@@ -48,19 +62,7 @@ def late_events(
     @cache
     def count(period: Period, after: int, epochs: Epochs) -> Mapping[str, int] | None:
         ideas = {idea for _, _, number in epochs for idea in ideas_of_a_duplicate(number)}
-        if len(ideas) == 1 and None not in ideas:
-            return None
-        lost = (each.file for each in timeline.absent.values() if each.file.kind == "archive")
-        if period[0] < timeline.floor or any(after < file.last and file.overlaps(*period) for file in lost):
-            return None
-        if archives is None:
-            raise NeedsArchives("the causes of an adjustment depend on raw records")
-        selection, found = Selection(Minutes(*period), after, timeline.archived, [advertiser]), Counter[str]()
-        for part in selection.parts(store, archives):
-            records = selection.read(part, ("campaign", "duplicate"))
-            new = records["campaign"].filter(pc.invert(records["duplicate"]))
-            found.update({each["values"]: each["counts"] for each in pc.value_counts(new).to_pylist()})
-        return found
+        return None if len(ideas) == 1 and None not in ideas else records(period, after)
 
     return count
 

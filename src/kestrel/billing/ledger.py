@@ -48,6 +48,7 @@ class Subject(Struct, frozen=True):
     month: str | None
     by: Author | None = None
     carried_until: int = 0
+    last_restated: int = 0
 
 
 class Caps(Protocol):
@@ -136,21 +137,17 @@ def draft(
     caps: Caps | None = None,
     credits: Sequence[Credit] = (),
 ) -> dict[str, Invoice]:
-    """The invoices to issue, in order. The period's own is last, and the others only adjust: in other currencies, or
-    because the adjustments are too many for one invoice.
+    """The invoices to issue together, in order. The period's own is last, and the others only adjust: in other
+    currencies, or because the adjustments are too many for one invoice.
 
     `counts` holds the exact counts at `timeline` of the order's period and of every issued one. `credits` are those
     that no invoice lists yet.
     """
     start, end = subject.period
     currency, due = tariff.at(start).rates.currency, defaultdict(list)
-    # Once for each period, or a trickle of late events could put off the period's own invoice for ever.
-    done = {each.period for invoice in _awaiting_a_period(issued).values() for each in invoice.adjustments}
     ids = ids_by_period(issued)
     for period, account in sorted(charges.accounts(issued.values()).items()):
         name = ids[period]
-        if issued[name].currency != currency and period in done:
-            continue
         adjustment = charges.adjust(counts[period], tariff, account, name, since)
         if (adjustment := caps.add_to(adjustment, account) if caps else adjustment).lines or adjustment.overdelivery:
             due[issued[name].currency].append(adjustment)
@@ -176,7 +173,8 @@ def draft(
         periods = [each.period for each in (charge, *adjustments)]
         incomplete = tuple(joined(part for period in periods for part in timeline.incomplete_in(*period)))
         invoice = Invoice(*heading, *charged, last.table, subject.by, incomplete=incomplete)
-        return replace(invoice, credits=credited, budget_changes=caps.changes if caps else 0)
+        changes = caps.changes if caps else 0
+        return replace(invoice, credits=credited, budget_changes=changes, last_restated=subject.last_restated)
 
     def add(adjustments: tuple[Charge, ...], last: Revision) -> None:
         invoice = compose(Charge(start, start, (), ()), adjustments, None, last)
@@ -216,7 +214,7 @@ def _batches(adjustments: Iterable[Charge]) -> list[tuple[Charge, ...]]:
 
 
 def _awaiting_a_period(issued: Mapping[str, Invoice]) -> dict[str, Invoice]:
-    """The invoices that only adjust, and came after the last one for a period."""
+    """The invoices that only adjust, and came after the last one for a period. Releases up to 0.7.0 left some."""
     newest_first = sorted(issued.items(), key=lambda item: -item[1].number)
     return dict(reversed(list(takewhile(lambda item: item[1].only_adjusts, newest_first))))
 

@@ -5,9 +5,10 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from decimal import Decimal
 from functools import partial
+from itertools import islice, zip_longest
 
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
@@ -73,7 +74,6 @@ async def _get(node: Host, request: Request) -> Response:
 
 
 def _describe_changes(changes: list[Change]) -> dict[str, object]:
-    changes.sort(key=lambda change: (-abs(Decimal(change.amount or 0)), -abs(change.impressions) - abs(change.clicks)))
     amounts, billed, digits = defaultdict(list), defaultdict(list), dict[str, int]()
     for change in changes:
         if change.currency and change.amount:
@@ -98,9 +98,31 @@ def _describe_changes(changes: list[Change]) -> dict[str, object]:
             unrounded=UNSET,
             billed=each.billed and f"{rounded(Decimal(each.billed), digits[each.currency or '']):f}",
         )
-        for each in changes[:MOST_AFFECTED]
+        for each in islice(_most_affected(changes), MOST_AFFECTED)
     ]
     return {"total": total, "advertisers_affected": affected, "advertisers": listed}
+
+
+def _most_affected(changes: list[Change]) -> Iterator[Change]:
+    """Amounts in different currencies can't be compared, so currencies take turns to give their largest change."""
+
+    def events(change: Change) -> int:
+        return (
+            abs(change.impressions)
+            + abs(change.clicks)
+            + sum(abs(each.count) for each in (change.types or {}).values())
+        )
+
+    def size(change: Change) -> tuple[Decimal, Decimal, int]:
+        cost = Decimal(change.unrounded or change.amount or 0)
+        return abs(Decimal(change.billed or cost)), abs(cost), events(change)
+
+    priced, free = defaultdict[str | None, list[Change]](list), list[Change]()
+    for change in sorted(changes, key=size, reverse=True):
+        (priced[change.currency] if any(size(change)[:2]) else free).append(change)
+    for turn in zip_longest(*priced.values()):
+        yield from sorted(filter(None, turn), key=events, reverse=True)
+    yield from free
 
 
 def _describe_catches(catches: Catches, has_history: bool) -> dict[str, object]:

@@ -37,12 +37,12 @@ def restate_with_later(
     """Adds to a result of `compare_totals` the few blocks, served and staged, that were written after it."""
     counts, campaigns, abridged = dict(first.counts), dict(first.campaigns), set(first.abridged)
     room = CAMPAIGNS - sum(map(len, campaigns.values()))
-    for (name, campaign), before, after in compare(store, blocks, schedule, number, *scope):
+    for name, campaign, before, after, has_changed in compare(store, blocks, schedule, number, *scope):
         row = (*before[:2], *after[:2])
         counts[name] = _sum(counts.get(name, _NOTHING), row)
         if campaign in campaigns.get(name, ()):
             campaigns[name][campaign] = _sum(campaigns[name][campaign], row)
-        elif before != after:
+        elif has_changed:
             listed = campaigns.setdefault(name, {})
             if name not in first.counts and room > 0:
                 listed[campaign], room = row, room - 1
@@ -72,10 +72,12 @@ def compare_totals(
     """
     totals: dict[str, tuple[int, ...]] = {}
     changed, candidates = Counter[str](), list[_Row]()
-    for (advertiser, campaign), before, after in compare(store, blocks, schedule, number, start, end, frozen):
+    for advertiser, campaign, before, after, has_changed in compare(
+        store, blocks, schedule, number, start, end, frozen
+    ):
         counts = (*before[:2], *after[:2])
         totals[advertiser] = _sum(totals.get(advertiser, _NOTHING), counts)
-        if before != after:
+        if has_changed:
             changed[advertiser] += 1
             candidates.append((advertiser, campaign, counts))
             if len(candidates) > 4 * CAMPAIGNS:  # Further rows can't give a turn to one that has none now.

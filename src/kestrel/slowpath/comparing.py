@@ -1,11 +1,13 @@
 """Adds up the served and the staged blocks of a replay by campaign, holding only so many campaigns at a time."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import count
+from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.comparable import WIDTH, comparable
@@ -82,22 +84,42 @@ def _numbered(keys: list[bytes], values: Integers) -> Series:
     return Series(keys, np.arange(len(keys)), np.zeros(len(keys), np.int64), values)
 
 
-def totals_by_campaign(store: FileStore, shown: Sequence[Shown], basic: bool = True) -> Iterator[tuple[Series, Series]]:
+def totals_by_campaign(
+    store: FileStore, shown: Sequence[Shown], basic: bool = True, weighed: bool = False
+) -> Iterator[tuple[Series, Series]]:
     """The served and the staged totals, in rows at minute 0, for one range of campaigns after another.
 
-    They have the rows of added types and sums, and the `basic` ones if those are wanted.
+    They have the rows of added types and sums, and the `basic` ones if those are wanted. `weighed` totals are
+    checksums: each minute has a weight of its own, so counts that only move to other minutes change them too.
     """
     paths, low = store.need(block for _, block, _ in shown), ALL_KEYS[0]
     while low < ALL_KEYS[1]:
         totals = _Totals(low)
         for (side, block, minutes), path in zip(shown, paths, strict=True):
+            edges = np.array(minutes)
+            if weighed:
+                edges = np.arange(max(minutes[0], block.start), min(minutes[1], block.end) + 1)
+            weights = _weights(edges)
             for space in campaign_spaces(path)[0 if basic else 1 :]:
-                for batch in read_batches(path, block, np.array(minutes), in_space(space, (low, totals.high))):
+                for batch in read_batches(path, block, edges, in_space(space, (low, totals.high))):
                     if not len(rows := batch.within(in_space(space, (low, totals.high)))):
                         break
-                    totals.add(side, rows)
+                    totals.add(side, replace(rows, values=rows.values * weights.take(rows.minute)) if weighed else rows)
         yield totals.sides()
         low = totals.high
+
+
+def _weights(minutes: Integers) -> Integers:
+    return np.array([xxh3_64_intdigest(b"", minute) | 1 for minute in minutes.tolist()], np.uint64).view(np.int64)
+
+
+class Compared(NamedTuple):
+    advertiser: str
+    campaign: str
+    before: list[int]
+    after: list[int]
+    """The served and the staged totals, as `comparable` has them."""
+    has_changed: bool
 
 
 def compare(
@@ -108,9 +130,25 @@ def compare(
     start: int,
     end: int,
     frozen: Sequence[Range],
-) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
-    """Each advertiser and campaign, with its served and its staged counts, as `comparable` has them."""
-    for sides in totals_by_campaign(store, served_and_staged(blocks, schedule, number, start, end, frozen)):
+) -> Iterator[Compared]:
+    """Every campaign that either side has, in the order of their keys."""
+    shown = served_and_staged(blocks, schedule, number, start, end, frozen)
+    changed = changed_campaigns(store, shown)
+    following = next(changed, None)
+    for key, values in _side_by_side(totals_by_campaign(store, shown)):
+        if has_changed := key == following:
+            following = next(changed, None)
+        yield Compared(*split_key(key), values[:WIDTH], values[WIDTH:], has_changed)
+
+
+def changed_campaigns(store: FileStore, shown: Sequence[Shown]) -> Iterator[bytes]:
+    """In order, the keys of those whose counts differ in any minute, even if the differences cancel out."""
+    checksums = _side_by_side(totals_by_campaign(store, shown, weighed=True))
+    return (key for key, sums in checksums if sums[:WIDTH] != sums[WIDTH:])
+
+
+def _side_by_side(ranges: Iterable[tuple[Series, Series]]) -> Iterator[tuple[bytes, list[int]]]:
+    for sides in ranges:
         parts = [
             replace(rows, values=np.pad(rows.values, ((WIDTH, 0) if side else (0, WIDTH), (0, 0))))
             for side, totals in enumerate(sides)
@@ -118,5 +156,4 @@ def compare(
         ]
         if parts:
             both = Series.merge(parts, np.add)
-            for key, values in zip(both.keys, both.values.T.tolist(), strict=True):
-                yield split_key(key), values[:WIDTH], values[WIDTH:]
+            yield from zip(both.keys, both.values.T.tolist(), strict=True)

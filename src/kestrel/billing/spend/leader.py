@@ -104,8 +104,13 @@ class Tracker:
         source.check_open(self._node)
         if request.advertiser is not None:
             await with_rates(self._node, request.partition, request.advertiser)
-        async with self._turn:
-            look, written = await with_new_snapshots(lambda: self._write(request, asked))
+        while True:
+            async with self._turn:
+                look, written = await with_new_snapshots(lambda: self._write(request, asked))
+            if written.advertisers:
+                break
+            while await self._take_next_slice(request.partition):  # The stream's looks go in between.
+                pass
         mark = look.mark
         place = Place(*written.version, look.position, mark.time // MINUTE_MS, mark.exact_until, look.definition)
         if (after := request.after) and (after.position > place.position or source.is_lost(after.position, mark)):
@@ -141,15 +146,21 @@ class Tracker:
     async def _catch_up(self, partition: int) -> None:
         """Uses the time until the next look. That one meets any error again, and reports it."""
         try:
-            while until_next(LOOK_EVERY_S) > _FREE_BEFORE_LOOK_S:
-                async with self._turn:
-                    if not (self._last and self._last.is_behind):
-                        return
-                    await self._write(ReadStates(partition, self._last.version), time.monotonic())
+            while until_next(LOOK_EVERY_S) > _FREE_BEFORE_LOOK_S and await self._take_next_slice(partition):
+                pass
         except KestrelError:
             return
         finally:
             self._is_catching_up = False
+
+    async def _take_next_slice(self, partition: int) -> bool:
+        """Reads some more advertisers' earlier days again. Returns False if none were left."""
+        async with self._turn:
+            if not (self._last and self._last.is_behind):
+                return False
+            request = ReadStates(partition, self._last.version)
+            await with_new_snapshots(lambda: self._write(request, time.monotonic()))
+            return True
 
     async def _write(self, request: ReadSpend | ReadStates, asked: float) -> tuple[Look, Written]:
         last, self._last = self._last, None
@@ -192,7 +203,7 @@ class Tracker:
             if isinstance(request, ReadSpend) and request.after and _is_foreign(request.after, snapshot.follows):
                 snapshot = with_shown(snapshot, partition.state, request.after)
             is_recent = self._whole is not None and self._began < self._whole[1] + MOST_BEHIND_S
-            job = replace(snapshot, is_patient=is_recent and isinstance(request, ReadStates))
+            job = replace(snapshot, is_patient=is_recent)
             files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
             files += snapshot.history.blocks if snapshot.history else ()
             if not (written := await read_files(self._node, partition, "spend", files, write_spend, request, job)):

@@ -107,7 +107,10 @@ def snapshot_of(
 ) -> Snapshot:
     """With the books that have changed since the position."""
     # From a UTC midnight, or the oldest block would be cut anew, and read again by the minute, in every minute.
-    start, end = max(timeline.counts_floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
+    # Windows that are still open use budgets however old they are, so the sheet must have them when they turn exact.
+    end = timeline.exact_until
+    oldest = min(now - KNOWN_MINUTES, end or timeline.settings.closed_until(timeline.time))
+    start = max(timeline.counts_floor, oldest // DAY_MINUTES * DAY_MINUTES)
     shown = visible(timeline.campaign_blocks(start, end), timeline.schedule, start, end) if start < end else []
     volumes = timeline.select("books")
     absent = {volume for volume in volumes if not timeline.holds([volume.name])}

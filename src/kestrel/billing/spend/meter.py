@@ -145,9 +145,18 @@ class Meter:
         return _Watched(books, plan, opening, account, today, dict(zip(names, numbers, strict=True)))
 
     def update(
-        self, store: FileStore, update: int, changes: Entries, blocks: Iterable[Entries] | None, live: Iterable[Entries]
+        self,
+        store: FileStore,
+        update: int,
+        changes: Entries,
+        blocks: Iterable[Entries] | None,
+        live: Iterable[Entries],
+        wanted: str | None,
     ) -> None:
-        """`blocks` are all that the sheet has, if they have changed or it `needs_blocks`."""
+        """`blocks` are all that the sheet has, if they have changed or it `needs_blocks`.
+
+        However patient the update is, it doesn't leave the `wanted` advertiser outdated.
+        """
         self._update, campaigns = update, self._campaigns
         for name in self._last.unread_budgets if self._last else ():
             self._set_state(name, OWN, "unknown")
@@ -157,33 +166,32 @@ class Meter:
             self._exact = add_lines(self._prices.lines(Entries.joined(blocks), campaigns.owner))
         due = self._extend()
         owner, sizes = campaigns.owner, (len(campaigns), len(campaigns.advertisers))
-        added = np.array([np.bincount(changes.campaign, each, sizes[0]) for each in changes[2:4]])
-        changed = np.flatnonzero(added.any(axis=0))
-        added, owners = added[:, changed], owner.take(changed)
+        # By campaign and part, since events that only move between prices or days change what is left too.
+        lines = add_lines(self._prices.lines(changes, owner))
+        lines = lines.where((lines.impressions != 0) | (lines.clicks != 0))
+        added, changed = np.array([lines.impressions, lines.clicks]), lines.campaign
+        owners = owner.take(changed)
         most = (np.nan_to_num(self._dearest[:, owners], posinf=0) * added).sum(axis=0)
-        self._room[changed] -= most
+        self._room -= np.bincount(changed, most, sizes[0])
         self._own_room -= np.bincount(owners, most, sizes[1])
         due[owners[np.isinf(self._dearest[0].take(owners)) | (self._room.take(changed) <= 0)]] = True
         due |= self._own_room <= 0
-        refreshed = self._refresh(store, due)
+        refreshed = self._refresh(store, due, campaigns.advertisers.get(wanted or OWN))
         due[refreshed] = due[owners[(added < 0).any(axis=0)]] = True
-        if (is_earlier := changes.minute < self._since.take(owner.take(changes.campaign))).any():
-            earlier = changes.where(is_earlier)
-            for counts in earlier.impressions, earlier.clicks:
-                due[owner.take(np.flatnonzero(np.bincount(earlier.campaign, counts)))] = True
+        due[owners[self._prices.starts(lines) < self._since.take(owners)]] = True
         self._undescribed[owners] = True
         self._undescribed |= due
         due[[*self.outdated]] = False
         self._evaluate(due, live, describes=False)
 
-    def _refresh(self, store: FileStore, is_urgent: Mask) -> list[int]:
-        """Reads outdated openings, the urgent ones first. Returns whose they were."""
+    def _refresh(self, store: FileStore, is_urgent: Mask, wanted: int | None) -> list[int]:
+        """Reads outdated openings: the wanted one, and then the urgent ones first. Returns whose they were."""
         if not (self.outdated and self._last and self._last.history):
             return []
         outdated, refreshed = self.outdated, list[int]()
         outdated.update((number, True) for number in np.flatnonzero(is_urgent).tolist() if number in outdated)
         deadline = time.monotonic() + (PATIENT_S if self._last.is_patient else np.inf)
-        for number in sorted(outdated, key=outdated.__getitem__, reverse=True):
+        for number in sorted(outdated, key=lambda number: (number == wanted, outdated[number]), reverse=True):
             filed = replace((watched := self._watched[number]).books, volumes=self._last.volumes)
             plan = read_plan(store, filed, read_tariff(store, filed))  # The one it has may name volumes that are gone.
             opening = balances.balances_at(store, self._last.history, filed, plan, watched.start)
@@ -286,12 +294,24 @@ class Meter:
             if after is not None or state != "open":
                 yield State(advertiser, owner or None, state)
 
-    def members(self, live: Iterable[Entries]) -> tuple[pa.Array, pa.Array] | None:
-        """The JSON members of each campaign's budgets and of each advertiser's own, after a comma."""
+    def _to_describe(self, advertiser: str | None) -> Mask:
+        if advertiser is None:
+            return self._undescribed.copy()
+        is_own: Mask = np.arange(len(self._undescribed)) == self._campaigns.advertisers.get(advertiser)
+        return self._undescribed & is_own
+
+    def has_described(self, advertiser: str | None) -> bool:
+        return not self._to_describe(advertiser).any()
+
+    def members(self, live: Iterable[Entries], advertiser: str | None) -> tuple[pa.Array, pa.Array] | None:
+        """The JSON members of each campaign's budgets and of each advertiser's own, after a comma.
+
+        Given an advertiser, only its own are brought up to date. None of those that are may be outdated.
+        """
         if not self._watched:
             return None
-        self._evaluate(self._undescribed, live, describes=True)
-        self._undescribed[:] = False
+        self._evaluate(due := self._to_describe(advertiser), live, describes=True)
+        self._undescribed &= ~due
         both = (self._members, len(self._campaigns)), (self._own_members, len(self._campaigns.advertisers))
         campaigns, own = (pa.array([texts.get(at, "") for at in range(size)], pa.string()) for texts, size in both)
         return campaigns, own

@@ -171,6 +171,10 @@ class PriceList:
         counts = entries.impressions[today], entries.clicks[today], entries.events[today]
         return Lines((part << _SHIFT | entries.campaign)[today], *counts)
 
+    def starts(self, lines: Lines) -> Numbers:
+        """The first minute of each line's part."""
+        return np.asarray(self._starts.take(lines.key >> _SHIFT) & (1 << _SHIFT) - 1)
+
     def totals(self, lines: Lines, numbered: Campaigns) -> Totals:
         is_listed = _sums(numbered.campaign.take(lines.campaign), lines.events, len(numbered)) > 0
         is_listed[self._priced] = True

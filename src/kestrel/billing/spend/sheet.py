@@ -46,6 +46,7 @@ class Written(NamedTuple):
     version: tuple[int, int]
     """The sheet, and its update."""
     advertisers: Pieces
+    """Empty if the spend of all was asked for, and the sheet is behind."""
     unknown: list[str]
     allowances: Allowances | None = None
     """After an update, if anyone has budgets."""
@@ -85,7 +86,7 @@ class Sheet:
         """The update in which each advertiser's opening last changed, and each campaign's totals."""
         self._written: dict[tuple[str | None, int | None], Pieces] = {}
 
-    def update(self, store: FileStore, snapshot: Snapshot) -> None:
+    def update(self, store: FileStore, snapshot: Snapshot, wanted: str | None = None) -> None:
         self.updates, self.unpriced = self.updates + 1, snapshot.unpriced
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
@@ -96,7 +97,7 @@ class Sheet:
         self._read_vanished(store, snapshot)
         campaigns.extend()
         blocks = self._blocks.values() if exact or self.meter.needs_blocks else None
-        self.meter.update(store, self.updates, changes, blocks, self._live.values())
+        self.meter.update(store, self.updates, changes, blocks, self._live.values(), wanted)
         is_anew = repriced or self._unadded is None or len(self._unadded) >= _MOST_UNADDED
         self._unadded = None if is_anew else [*(self._unadded or ()), changes]
         self._is_repriced, self._due_unreadable = self._is_repriced or repriced, snapshot.unreadable
@@ -105,7 +106,7 @@ class Sheet:
             named = sum(len(part.campaigns) for each in self._accounts.values() for part in each.parts)
             self.is_bloated = len(campaigns) > 2 * (int(active) + named + self.meter.campaigns) + SPARE_CAMPAIGNS
 
-    def _add_up(self) -> None:
+    def _add_up(self, advertiser: str | None) -> None:
         campaigns, repriced = self._campaigns, self._is_repriced
         if self._unadded is None:
             self._lines = add_lines(self._prices.lines(self._all_entries(), campaigns.owner))
@@ -114,7 +115,7 @@ class Sheet:
         self._unadded, self._is_repriced, self._added_up = [], False, self.updates
         before, self._totals = self._totals, self._prices.totals(self._lines, campaigns)
         own = pa.repeat("", len(campaigns.advertisers))
-        if members := self.meter.members(self._live.values()):
+        if members := self.meter.members(self._live.values(), advertiser):
             listed, own = self._totals.is_listed | np.asarray(pc.not_equal(members[0], "")), members[1]
             self._totals = self._totals._replace(others=join(self._totals.others, members[0]), is_listed=listed)
 
@@ -136,8 +137,10 @@ class Sheet:
         if isinstance(request, ReadStates):
             states = self.meter.states(request.seen[1] if request.seen and request.seen[0] == self.id else None)
             return Written((self.id, self.updates), in_pieces(msgspec.msgpack.encode([*states])), [])
-        if self._added_up != self.updates:
-            self._add_up()
+        if request.advertiser is None and self.meter.outdated:
+            return Written((self.id, self.updates), [], [])
+        if self._added_up != self.updates or not self.meter.has_described(request.advertiser):
+            self._add_up(request.advertiser)
         after = None
         if request.after:  # Nothing is known about what another sheet showed, so everything has changed.
             after = request.after.update if request.after.sheet == self.id else -1
@@ -300,7 +303,7 @@ def write_spend(store: FileStore, request: ReadSpend | ReadStates, basis: Snapsh
     if isinstance(basis, Snapshot):
         if follows and basis.unpriced != sheet.unpriced:
             return None
-        sheet.update(store, basis)
+        sheet.update(store, basis, request.advertiser if isinstance(request, ReadSpend) else None)
     sheet.used, _sheets[request.partition] = now, sheet
     written = sheet.write(request)
     if not isinstance(basis, Snapshot):
