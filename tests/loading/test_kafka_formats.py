@@ -9,6 +9,7 @@ import threading
 from base64 import b64decode
 from datetime import UTC, datetime
 from decimal import Decimal
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -20,6 +21,8 @@ from kestrel.errors import Invalid
 from kestrel.loading import protobuf
 from kestrel.loading.formats import Formats
 from kestrel.loading.kafka import Partition, Stretch
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.messages import to_events
 from kestrel.loading.registry import Registry
 from kestrel.times import now_ms
 from tests.cluster import event, wait_until
@@ -184,6 +187,63 @@ async def test_avros_types(registry):
         assert stretch.values == [expected if written is value else b"[%b]" % expected]
 
 
+async def test_avro_yields_a_uuid_as_written_and_nanoseconds_as_a_time(registry):
+    def record(*kinds):
+        fields = [{"name": name, "type": kind} for name, kind in zip(value, kinds, strict=True)]
+        return {"type": "record", "name": "R", "fields": fields}
+
+    value = {"id": "ABCDEFAB-0000-0000-0000-000000000001", "other": "no uuid", "at": 10**18 + 1, "local": 10**18}
+    uuid = {"type": "string", "logicalType": "uuid"}
+    times = ({"type": "long", "logicalType": f"{each}timestamp-nanos"} for each in ("", "local-"))
+    registry.entries["/schemas/ids/9"] = entry(record(uuid, uuid, *times))
+    body = as_avro(value, record("string", "string", "long", "long"))
+    (line,) = (await decoded(Formats(Registry(registry.url)), framed(9, body))).values
+    assert json.loads(line) == value | {
+        "at": "2001-09-09T01:46:40.000000001Z",
+        "local": "2001-09-09T01:46:40.000000000",
+    }
+
+
+async def test_bytes_are_read_by_the_field_that_they_go_to(registry):
+    device = {"type": "record", "name": "D", "fields": [{"name": "addr", "type": ["null", "bytes"]}]}
+    kinds = {"id": {"type": "fixed", "name": "U", "size": 16}, "again": "U", "device": device}
+    kinds |= dict.fromkeys(("user", "campaign", "blob"), "bytes")
+    schema = {"type": "record", "name": "R", "fields": [{"name": name, "type": kinds[name]} for name in kinds]}
+    registry.entries["/schemas/ids/9"] = entry(schema)
+    value = {"id": bytes(range(16)), "again": b"text".ljust(16, b"\0"), "device": {"addr": bytes([203, 0, 113, 9])}}
+    value |= {"user": b"\xff\1", "campaign": b"spring", "blob": b"\xff"}
+    formats = Formats(Registry(registry.url), mapping=Mapping(columns={"ip": ("Device.Addr",)}))
+    stretch = await decoded(
+        formats, *(framed(9, as_avro(each, schema)) for each in (value, value | {"campaign": b"\xff"}))
+    )
+    texts = {"id": "00010203-0405-0607-0809-0a0b0c0d0e0f", "again": "text", "device": {"addr": "203.0.113.9"}}
+    assert json.loads(stretch.values[0]) == texts | {"user": "ff01", "campaign": "spring", "blob": "/w=="}
+    assert [*stretch.flaws] == [1] and "campaign" in stretch.flaws[1]
+
+
+@pytest.mark.parametrize("columns", [{}, {"price": ("bid.cost",)}])
+async def test_a_summed_zero_that_protobuf_may_have_left_unset_needs_a_flag(registry, tmp_path, columns):
+    async def prices(optional, *events, unset=None):
+        text = f"""syntax = "proto3"; message A {{ string id = 1; string type = 2; string advertiser = 3;
+            string campaign = 4; int64 time = 5; {optional} double price = 6; Bid bid = 7; }}
+            message Bid {{ {optional} int64 cost = 1; }}"""
+        (tmp_path / "a.proto").write_text(text)
+        registry.entries["/schemas/ids/9"] = entry(text, "PROTOBUF")
+        make = GetMessageClass(protobuf._compile("a.proto", [tmp_path]).message_types_by_name["A"])
+        made = (make(**event("e", type=kind, price=price, bid={"cost": price})) for kind, price in events)
+        formats = Formats(Registry(registry.url))
+        stretch = await decoded(formats, *(framed(9, b"\0" + each.SerializeToString()) for each in made))
+        mapping = Mapping(columns=columns, summed={"price": ("sale",)}, added_types=None, unset=unset)
+        lines = to_events(stretch.values, mapping, is_unset=partial(formats.is_unset, stretch.messages)).json
+        return [(price := json.loads(line).get("price")) and float(price) for line in lines.to_pylist()]
+
+    assert await prices("", ("click", 0), ("sale", 2)) == await prices("optional", ("sale", 0), ("sale", 2)) == [0, 2]
+    with pytest.raises(Invalid, match="--unset zero or --unset missing"):
+        await prices("", ("sale", 2), ("sale", 0))
+    assert await prices("", ("sale", 2), ("sale", 0), unset="zero") == [2, 0]
+    assert await prices("", ("sale", 2), ("sale", 0), unset="missing") == [2, None]
+
+
 async def test_a_union_of_references_is_read(registry):
     """A topic with several kinds of event has such a schema."""
     registry.entries["/schemas/ids/9"] = entry(["null", "ads.Device"], None, ("ads.Device", "avro-device"))
@@ -198,7 +258,7 @@ async def test_protobufs_types_in_a_nested_message(registry, proto):
     (value,) = (await decoded(formats, framed(2, b"\4\2\2" + body))).values
     empty = {"big": 0, "shares": [], "more": {}, "raw": ""}
     expected = {"big": 2**62, "shares": [0.3], "more": {"m": empty}, "price": 0.1, "free": {"x": [True]}}
-    assert json.loads(value) == expected | {"raw": "YQ==", "b": 0}
+    assert json.loads(value) == expected | {"raw": "a", "b": 0}
 
 
 async def test_a_map_that_is_spelled_as_its_entries_is_read(registry):
@@ -206,7 +266,7 @@ async def test_a_map_that_is_spelled_as_its_entries_is_read(registry):
     text = f'syntax = "proto3"; message A {{ repeated .A.TagsEntry tags = 1; {nested} }}'
     registry.entries["/schemas/ids/9"] = entry(text, "PROTOBUF")
     stretch = await decoded(Formats(Registry(registry.url)), framed(9, b"\0\n\6\n\1k\x12\1v"))
-    assert stretch.values == [b'{"tags":[{"key":"k","value":"v"}]}']
+    assert stretch.values == [b'{"tags":{"k":"v"}}']
 
 
 async def test_fuzzed_messages_cost_no_other(registry, proto):

@@ -16,7 +16,7 @@ from kestrel.epochs import fields
 from kestrel.errors import Invalid, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted, with_measured_fields
-from kestrel.loading.messages import to_events
+from kestrel.loading.messages import Gate, to_events
 from kestrel.loading.rows import Events
 from kestrel.loading.source import Layout, Source
 from tests.cluster import KESTREL, wait_until
@@ -41,10 +41,9 @@ def load(request, tmp_path):
             with path.open("w", newline="", encoding="utf-8") as file:
                 csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
         source = Source(str(path), Layout(), replace(MEASURED, **flags))
-        (part,) = source.parts()
-        events = part.events(source.mapping)
-        lines = events.json.to_pylist()
-        return [json.loads(line, parse_int=str) for line in lines], [each.reason for each in events.rejects]
+        parts = [part.events(source.mapping) for part in source.parts()]
+        events = [json.loads(line, parse_int=str) for part in parts for line in part.json.to_pylist()]
+        return events, [each.reason for part in parts for each in part.rejects]
 
     return run
 
@@ -129,16 +128,16 @@ def test_a_sum_changes_no_event_and_rejects_those_that_it_would_miss(load):
         (["750"], None, []),
         (["750"], ".", [3, 3000]),
         (["750"], ",", [3000, 3]),
-        (["0.5"], None, [3, 3000]),
-        (["1,250,000"], None, [3, 3000]),
-        (["2,50"], None, [3000, 3]),
-        (["-45,90"], None, [3000, 3]),
-        (["1.250.000"], None, [3000, 3]),
+        (["0.5"], None, [3]),
+        (["1,250,000"], None, [3]),
+        (["2,50"], None, [3]),
+        (["-45,90"], None, [3]),
+        (["1.250.000"], None, [3]),
         (["0.5", "2,50"], None, []),
         (["-1.250"], None, []),
     ],
 )
-def test_an_amount_with_two_readings_needs_its_own_column_or_a_flag_to_decide(load, others, decimal, amounts):
+def test_only_a_flag_makes_an_amount_with_two_readings_the_larger(load, others, decimal, amounts):
     cells = ["3.000", "3,000", *others]
     events, reasons = load({"winPrice": cells, "rate": ["0.5"] * len(cells)}, decimal=decimal, **AMOUNT)
     assert [amount for amount, _ in measured(each for each in events if each["id"] < "e2")] == amounts
@@ -168,14 +167,54 @@ def test_a_stored_numbers_point_is_always_decimal(load, name, decimal):
 @pytest.mark.parametrize("is_pipe", [False, True])
 @pytest.mark.parametrize("step", [1, -1])
 def test_a_mark_is_proven_from_any_part_of_a_file_and_never_in_a_pipe(tmp_path, is_pipe, step):
-    cells = ["2,50", *[""] * 12_000, "750.000"][::step]
+    cells = ["2,50", *[""] * 12_000, "750,125"][::step]
     rows = (f"e{n};click;a;c;1799064000000;{'x' * 200};{cell}\n" for n, cell in enumerate(cells))
     (path := tmp_path / "log.csv").write_text("id;type;advertiser;campaign;time;note;winPrice\n" + "".join(rows))
     with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as cat:
         source = Source(f"/dev/fd/{cat.stdout.fileno()}" if is_pipe else str(path), Layout(), Mapping(**AMOUNT))
         parts = [part.events(source.mapping) for part in source.parts()]
     sent = {json.loads(line).get("winPrice") for part in parts for line in part.json.to_pylist()}
-    assert len(parts) > 1 and sent == {None, "2.50"} | (set() if is_pipe else {"750000"})
+    assert len(parts) > 1 and sent == {None, "2.50"} | (set() if is_pipe else {"750.125"})
+
+
+def test_no_part_of_a_file_proves_a_mark_that_another_part_contradicts(load, small_pieces):
+    parts = load({"winPrice": ["0.5", "1.125", *["1"] * 9, "2,50"]}, **AMOUNT)
+    assert [reason[:29] for reason in parts[1]] == ["winPrice '1.125' is ambiguous"]
+
+
+@pytest.mark.parametrize("decimal", [None, ","])
+@pytest.mark.parametrize("as_list", [False, True])
+def test_a_text_beside_a_json_number_does_not_change_it(decimal, as_list):
+    prices = [[each] if as_list else each for each in ("x", 1.125, "2,50", 1.125)]
+    messages = [json.dumps({"id": "e", **EVENT, "bid": {"price": each}}).encode() for each in prices]
+    mapping = Mapping(columns={"price": ("bid.price",)}, amounts={"price": "bid.price"}, decimal=decimal)
+    sent = to_events([b'{"id":{}}', b"{}", *messages], mapping).json.to_pylist()
+    assert [json.loads(line)["price"] for line in sent] == ["1.125", "2.50", "1.125"]
+
+
+def test_a_file_without_a_summed_field_is_refused_only_if_it_has_a_summed_type(load):
+    with pytest.raises(
+        Invalid, match="no row has it; name its column with --amount winPrice=COLUMN, or pass --without"
+    ):
+        load({"Cost": ["2.5"]})
+    assert len(load({"Cost": ["2.5"], "type": ["impression"]})[0]) == len(load({"winPrice": [None]})[0]) == 1
+
+
+def test_a_summed_field_may_first_turn_up_late_in_json(tmp_path, small_pieces):
+    rows = [{"id": f"e{n}", **EVENT} | ({"winPrice": 1} if n == 9 else {}) for n in range(10)]
+    (path := tmp_path / "log.ndjson").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    source = Source(str(path), Layout(), MEASURED)
+    assert sum(len(part.events(source.mapping).lines) for part in source.parts()) == 10
+
+
+def test_a_consumer_waits_for_the_key_of_an_amount_and_does_not_move_a_summed_one():
+    message = json.dumps({"id": "e", **EVENT, "winPrice": 2}).encode()
+    (gate := Gate(Mapping(amounts={"price": "wimPrice"}))).add([message])
+    assert gate.reason == "sending nothing until a message has wimprice"
+    moving = replace(MEASURED, amounts={"revenue": "winPrice"})
+    assert moving.may_drop_keys
+    with pytest.raises(Invalid, match="your flags move or drop it"):
+        to_events([message], moving)
 
 
 def test_only_summed_types_are_checked(load):
@@ -192,26 +231,26 @@ def test_an_infinite_amount_is_rejected(load, flags):
 
 @pytest.mark.parametrize(("value", "key"), [(" tv ", "tv"), (1.5, "1.5"), (7, "7"), ("", None)])
 def test_a_key_reads_as_in_a_text_table(load, value, key):
-    assert measured(load({"Device Type": [value]}, **KEY)[0]) == [(0, key)]
+    assert measured(load({"Device Type": [value]}, summed={}, **KEY)[0]) == [(0, key)]
 
 
 @pytest.mark.parametrize("load", ["parquet", "ndjson"], indirect=True)
 def test_a_view_rejects_a_fraction_that_no_flag_makes_text(load):
-    assert load({"Device Type": [1.5]})[1] == [
+    assert load({"Device Type": [1.5]}, summed={})[1] == [
         "Device Type '1.5' would miss its view as written; pass --key 'Device Type'"
     ]
 
 
 @pytest.mark.parametrize(("value", "key"), [(" tv", "tv"), ("NA", None)])
 def test_no_format_gives_a_view_a_key_that_a_text_table_would_not(load, value, key):
-    events, reasons = load({"Device Type": [value]}, nulls=("NA",))
+    events, reasons = load({"Device Type": [value]}, nulls=("NA",), summed={})
     assert measured(events) == [(0, key)] or (not events and "pass --key" in reasons[0])
 
 
 @pytest.mark.parametrize("flags", [{}, KEY])
 @pytest.mark.parametrize("value", ["2.38512E+16", 2.38512e16])
 def test_a_rounded_number_is_no_key(load, flags, value):
-    events, reasons = load({"Device Type": [value]}, **flags)
+    events, reasons = load({"Device Type": [value]}, summed={}, **flags)
     assert (events, len(reasons)) == ([], 1)
 
 
@@ -232,7 +271,7 @@ def test_a_consumer_stops_only_if_its_own_flags_would_drop_a_field():
 
 
 def test_an_unused_column_does_not_take_the_name_of_another(load):
-    (event,), _ = load({"source_type": ["app"], "type": ["banner"]}, constants={"type": "click"})
+    (event,), _ = load({"source_type": ["app"], "type": ["banner"]}, constants={"type": "click"}, summed={})
     assert (event["type"], event["source_type"], event["source_source_type"]) == ("click", "app", "banner")
 
 

@@ -108,6 +108,7 @@ def test_one_id_over_many_days(read):
 
 def test_the_search_for_duplicates_is_bounded_and_says_so(read, monkeypatch, small_pieces):
     monkeypatch.setattr(duplicates, "REMEMBERED_IDS", 3)
+    monkeypatch.setattr("kestrel.cli.files.COMPARED_ROWS", 3)
     assert "finds them all" in read(table(*map(event, range(30)))).message
 
 
@@ -192,19 +193,23 @@ def test_json_is_cleaned_as_a_table_is(read, flags):
 
 
 @MAPPED_OR_NOT
-def test_bad_text_costs_an_event_only_in_a_required_field(read, flags):
-    text = ndjson(event(1, user_agent="bad?"), event(2, campaign="c ", title="cut \ud83d"), event(3, campaign="bad?"))
-    result = read(text.encode().replace(b"?", b"\xff"), *flags, "--clean")
-    assert (values(result, "user_agent"), values(result, "title")) == (["bad\ufffd", None], [None, "cut \ufffd"])
-    assert list(result.rejects) == [3] and "line 1 is the first with bytes that are not text" in result.message
+def test_bad_bytes_stop_an_import_unless_they_may_be_replaced(read, flags):
+    text = ndjson(event(2, campaign="c ", title="cut \ud83d"), event(1, user_agent="bad?"))
+    content = text.encode().replace(b"?", b"\xff")
+    assert "line 2 is not utf-8 text" in read(content, *flags, "--clean").message
+    result = read(content, *flags, "--clean", "--replace-bad-bytes")
+    assert (values(result, "user_agent"), values(result, "title")) == ([None, "bad\ufffd"], ["cut \ufffd", None])
 
 
 def test_bad_text_in_tables_and_mapped_names(read, parquet):
-    assert values(read(table(event(title="é")).encode("latin-1")), "title") == ["\ufffd"]
+    result = read(latin := table(event(title="é")).encode("latin-1"))
+    assert (result.status, result.events) == (1, []) and "--encoding" in result.message
+    assert values(read(latin, "--encoding=latin-1"), "title") == ["é"]
     assert "surrogate" in read(ndjson(event(), event("\ud83d")), "--tz", "UTC").rejects[2]
     broken = pa.array([b"a", b"\xff"]).view(pa.string())
-    assert values(parquet(user_agent=broken), "user_agent") == ["a", "\ufffd"]
-    assert list(parquet(campaign=broken).rejects) == list(parquet(campaign=[b"a", b"\xff"]).rejects) == [2]
+    assert "campaign has text that is not UTF-8" in parquet(campaign=broken).message
+    assert values(parquet("--replace-bad-bytes", user_agent=broken), "user_agent") == ["a", "\ufffd"]
+    assert list(parquet(campaign=[b"a", b"\xff"]).rejects) == [2]
 
 
 @pytest.mark.parametrize(

@@ -187,6 +187,19 @@ def test_a_file_is_refused_if_its_times_are_read_in_another_way(load):
     assert outcome(load, rows, "--tz=+00:07", "--count-again") == (0, 0, 0) and load.clicks == 6
 
 
+def test_a_file_is_recognized_when_it_is_sorted_and_saved_again(load):
+    def rows(pattern, step):
+        return [(n, "c", time.strftime(pattern, time.gmtime(load.minute // 1000 - n)), "", "") for n in range(3)][
+            ::step
+        ]
+
+    assert outcome(load, rows("%F %T", 1), "--tz=UTC") == (0, 0, 0)
+    saved_again = rows("%d.%m.%Y %H:%M", -1), "--time-format=%d.%m.%Y %H:%M"
+    status, _, error = run(load, *saved_again, "--tz=+00:07")
+    assert status and "was imported with --tz UTC" in error and load.clicks == 3
+    assert outcome(load, *saved_again, "--tz=UTC")[1] == 3 and load.clicks == 3
+
+
 def test_a_file_is_recognized_although_its_first_row_was_rejected_for_its_time(load):
     count, day = len(load.cluster.status()["partitions"]), time.gmtime(load.minute // 1000 - 3 * 86_400)
     other = next(name for n in range(99) if partition_of(name := f"a{n}", count) != partition_of(load.name, count))

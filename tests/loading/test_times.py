@@ -92,10 +92,23 @@ def test_local_times_agree_with_the_standard_library(zone):
             assert "twice or never" in time
 
 
-@pytest.mark.parametrize("clock", ["14:00-15:00", "09:00-10:00", "9:00 -09:30", "23:00-00:00", "14:00:00-15:00"])
+@pytest.mark.parametrize(
+    "clock", ["14:00-15:00", "09:00-10:00", "9:00 -09:30", "23:00-00:00", "14:00:00-15:00", "14-10"]
+)
 @pytest.mark.parametrize("others", [[], ["2027/1/4 12:00"]])
 def test_a_range_of_hours_is_not_read_as_an_offset(clock, others):
     assert "time '2027" in parse([f"2027-01-04 {clock}", *others], zone="UTC")[0]
+
+
+@pytest.mark.parametrize("pattern", [None, "ns"])
+def test_a_time_reads_alike_alone_and_among_others(pattern):
+    dates = "2027-01-04", "2027-1-4", "20270104"
+    clocks = "", "T14", " 14", "T1410", "T14:10", " 14:10:05", "T14:10:05.1", "T14:10:05.1234567", "T14:10:60"
+    ends = "", "Z", "-10", "+10", "-1030", "+10:30", "-15:00", "+10:75", " Z", "-00"
+    texts = [date + clock + end for date in dates for clock in clocks for end in ends]
+    for text, together in zip(texts, parse(texts, pattern, "Asia/Tokyo"), strict=True):
+        (alone,) = parse([text], pattern, "Asia/Tokyo")
+        assert alone == together or type(alone) is type(together) is str
 
 
 def test_an_offset_is_read_if_it_can_be_no_range_or_the_format_names_it():

@@ -47,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--schema-registry", metavar="URL", help="has the schemas of messages with a registry's framing")
     add("--proto", type=Path, metavar="FILE", help="the .proto file of Protobuf messages without framing")
     add("--message", metavar="NAME", help="their type in that file")
+    add("--unset", choices=("zero", "missing"), help="what a summed Protobuf field means if it may be 0 or unset")
     options.add_cluster(parser)
     files.add_mapping(parser, "for messages without ids: make them from each message and its place in Kafka")
     add = parser.add_argument_group("the run").add_argument
@@ -87,9 +88,9 @@ async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: 
     if bool(args.proto) != bool(args.message):
         raise Invalid("--proto and --message go together: the .proto file, and the messages' type in it")
     registry = Registry(args.schema_registry) if args.schema_registry else None
-    formats = Formats(registry, (args.proto, args.message) if args.proto else None)
     # Types may be added while this runs, so only the cluster can say which it has.
-    mapping = dataclasses.replace(files.mapping_of(args), added_types=None)
+    mapping = dataclasses.replace(files.mapping_of(args), added_types=None, unset=args.unset)
+    formats = Formats(registry, (args.proto, args.message) if args.proto else None, mapping)
     every_s = parse_duration(args.report_every, "--report-every") / 1000
     stop = asyncio.Event()
     for number in signal.SIGINT, signal.SIGTERM:

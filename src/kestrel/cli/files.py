@@ -19,6 +19,7 @@ from kestrel.client import AsyncClient
 from kestrel.client.tasks import task_group
 from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
 from kestrel.errors import Invalid, KestrelError
+from kestrel.loading.amounts import MARKS
 from kestrel.loading.claiming import Spool, source_names
 from kestrel.loading.cleaning import Spelling
 from kestrel.loading.duplicates import COMPARED_ROWS, REMEMBERED_IDS, Duplicates
@@ -45,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
     add("--delimiter", metavar="CHARACTER", help="default: whichever of comma, semicolon, tab and bar the file uses")
     add("--no-header", action="store_true", help="the first line is data; columns are numbered from 1")
     add("--encoding", default="utf-8-sig", help="default: UTF-8")
-    add("--replace-bad-bytes", action="store_true", help="read bytes that aren't text as U+FFFD even in ids and names")
+    add("--replace-bad-bytes", action="store_true", help="read bytes that aren't text as U+FFFD, also in ids and names")
 
     add_mapping(parser, "for a file without ids: make them from the file and row; needs --source")
 
@@ -75,7 +76,7 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
     add("--null", action="append", default=[], metavar="TEXT", help="a text that means 'no value', such as NA")
     add("--click-column", metavar="COLUMN", help="each row is an impression, and also a click where this is 1")
     add("--amount", action="append", default=[], metavar="FIELD[=COLUMN]", help="a sum's field: read 1,234.50 or 2,50")
-    add("--decimal", choices=("point", "comma"), help="what 1.250 and 1,250 mean, if their column doesn't show it")
+    add("--decimal", choices=MARKS, help="the decimal mark, which says what 1.250 and 1,250 mean")
     add("--key", action="append", default=[], metavar="FIELD[=COLUMN]", help="a view's field: read it as text")
     add("--without", action="append", default=[], metavar="FIELD", help="let these events miss that sum or view")
     add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
@@ -111,8 +112,6 @@ def run(args: argparse.Namespace, wait: bool) -> int:
     for source in sources:
         if source.is_empty:
             note(f"{source.name} holds no events.")
-        for warning in source.warnings:
-            note(f"Warning: {source.name}: {warning}")
     return 1 if rejects.count or duplicates.differing else 0
 
 
@@ -210,7 +209,7 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
         columns=columns,
         amounts=amounts,
         keys=keys,
-        decimal={"point": ".", "comma": ","}.get(args.decimal),
+        decimal=MARKS.get(args.decimal),
         without=tuple(args.without),
         constants={_field(name): value for name, value in constants},
         values=values,

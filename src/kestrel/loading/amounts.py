@@ -1,4 +1,7 @@
-"""Reads an amount as people and spreadsheets write it. A *mark* is the point or comma before its fraction."""
+"""The one reader of amounts that are written as text: in events, rates, budgets and credits.
+
+A *mark* is the point or comma before the fraction. Other values may let an amount pass, but never change its value.
+"""
 
 import re
 from collections.abc import Collection
@@ -6,8 +9,7 @@ from collections.abc import Collection
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.counting.reference import amount_of
-
+MARKS = {"point": ".", "comma": ","}
 PLAIN = r"(?:0|[1-9][0-9]{0,8})(?:\.[0-9]+)?"
 """Most of what a sum takes as it is."""
 EITHER = r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}"
@@ -34,20 +36,19 @@ def marks_in(texts: pa.Array) -> set[str]:
     }
 
 
-def plain(text: str, declared: str | None, proven: Collection[str]) -> str:
-    """The amount as a sum takes it. Raises `ValueError`, with the rest of a sentence about `text`."""
+def plain(text: str, declared: str | None, proven: Collection[str] = ()) -> str | None:
+    """The number with a decimal point and without grouping, or None if it is no number.
+
+    Raises `ValueError`, with the rest of a sentence about `text`, if it reads two ways. Only a `declared` mark makes
+    1.250 or 1,250 a thousand times larger. Without one, they pass only where their own mark is the only `proven` one.
+    """
     marks: Collection[str] = declared or ".,"
-    if not declared and re.fullmatch(EITHER, text) and len(marks := proven) != 1:
+    if not declared and re.fullmatch(EITHER, text) and {*proven} != {marks := text[-4]}:
         raise ValueError(
             f"is ambiguous: it may be {re.sub('[.,]', '', text)} or {text.replace(',', '.')}0; "
             "pass --decimal point or --decimal comma"
         )
     for found in filter(None, (_SPELLINGS[mark].fullmatch(text) for mark in marks)):
         whole = re.sub("[^0-9]", "", found["whole"]).lstrip("0") or "0"
-        number = f"{whole}.{found['fraction'] or ''}".removesuffix(".") + (found["exponent"] or "")
-        if amount_of(number) is not None:
-            return number
-    written = f" with a decimal {'point' if declared == '.' else 'comma'}" if declared else ""
-    raise ValueError(
-        f"is not a number from 0 to below 1000000000{written}; mend it, or name it with --null if it means no value"
-    )
+        return f"{whole}.{found['fraction'] or ''}".removesuffix(".") + (found["exponent"] or "")
+    return None

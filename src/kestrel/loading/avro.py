@@ -9,15 +9,23 @@ from operator import add
 from typing import Any
 
 import fastavro
+import numpy as np
 from fastavro.read import LOGICAL_READERS
 
 from kestrel.errors import Invalid
-from kestrel.loading.floats import as_written
 from kestrel.loading.registry import Schema
+from kestrel.loading.values import Binary, as_written
 
 _SECRET = secrets.token_hex(16)
-_FLOAT = {"type": "float", "logicalType": "as-written"}
-LOGICAL_READERS["float-as-written"] = lambda value, *_: as_written(value)
+LOGICAL_READERS.update(
+    {
+        "float-plain": lambda value, *_: as_written(value),
+        "bytes-plain": lambda value, *_: Binary(value),
+        "fixed-plain": lambda value, *_: Binary(value, is_fixed=True),
+        "long-timestamp-nanos": lambda value, *_: f"{np.datetime64(value, 'ns')}Z",
+        "long-local-timestamp-nanos": lambda value, *_: str(np.datetime64(value, "ns")),
+    }
+)
 
 
 def reader(schema: Schema) -> Callable[[Sequence[bytes]], Sequence[object]]:
@@ -72,10 +80,12 @@ def _reader(parsed: Any, named: dict[str, Any]) -> Callable[[bytes], Any]:
 
 
 def _adjusted(schema: Any) -> Any:
-    """So that a `float` is read as it was written, and epoch milliseconds stay a number."""
+    """So that the library yields plain values. It would respell a UUID, and widen a `float` to 0.100000001."""
     match schema:
-        case "float" | {"type": "float"}:
-            return _FLOAT
+        case "float" | "bytes":
+            return {"type": schema, "logicalType": "plain"}
+        case {"type": "float" | "bytes" | "fixed" | "string"} if schema.get("logicalType") != "decimal":
+            return schema | {"logicalType": "plain"}
         case list():
             return [_adjusted(each) for each in schema]
         case {"type": "long", "logicalType": "timestamp-millis"}:

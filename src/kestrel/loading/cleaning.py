@@ -4,7 +4,6 @@ The API takes ids and names byte for byte. So an event that also reaches the clu
 if a loader cleaned it, and only the user knows whether there is such a route. See `journal/cleaning-is-declared.md`.
 """
 
-import ipaddress
 from enum import Enum
 from functools import reduce
 
@@ -12,12 +11,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.loading import values
-from kestrel.loading.rows import Faults, layout_of, mask_of
+from kestrel.loading.rows import Faults, layout_of, mask_of, shown
 from kestrel.names import clean_name
 
 ADVICE = "pass --clean to clean it, or --verbatim if the same events also reach the cluster by another route"
-_FIRST_ADDRESS = int(ipaddress.ip_address("1.0.0.0"))
-"""No sender has an address in 0.0.0.0/8, so a smaller number is some log's code for one."""
+REWRITTEN = "looks like a number that a spreadsheet rewrote; export the column as text, or pass --verbatim"
+ROUNDED = r"-?\d[.,]\d+[Ee]\+?\d+|-?\d[Ee]\+\d+"
+"""1.23457E+18 would merge different names."""
+RESPELLED = (
+    ROUNDED + r"|-?\d+[.,]0+|[1-9]\d?\d?(?:(?:\.\d{3}){1,2}|(?:[, '" + "\u00a0\u202f\u2019" + r"]\d{3})+)(?:[.,]0+)?"
+)
+"""And 4711.00 or 4,711 would be another name than 4711."""
 
 
 class Spelling(Enum):
@@ -26,9 +30,7 @@ class Spelling(Enum):
     events arrive by no other route."""
     VERBATIM = "verbatim"
     UNDECLARED = "undeclared"
-    """Optional fields are cleaned. An event is rejected if cleaning would change its id or one of its names."""
-    TABLE = "table"
-    """A text table without either flag. It is cleaned, but a row is rejected if that would change its id."""
+    """Optional fields are cleaned. An event is rejected if cleaning would change its id, or outside a table a name."""
 
 
 def cleaned(field: str, text: pa.Array) -> pa.Array:
@@ -37,8 +39,14 @@ def cleaned(field: str, text: pa.Array) -> pa.Array:
     if field in ("advertiser", "campaign") and (data.max(initial=0) >= 0x80 or not data.all()):
         return values.each(text, clean_name)  # Plain ASCII needs nothing but the trimming.
     if field == "ip" and (is_number := pc.ascii_is_decimal(text)).true_count:
-        return pc.if_else(is_number, values.each(pc.if_else(is_number, text, None), _numbered_address), text)
+        return pc.if_else(is_number, values.each(pc.if_else(is_number, text, None), values.numbered_address), text)
     return text
+
+
+def reject_rewritten(field: str, text: pa.Array, faults: Faults, pattern: str = RESPELLED) -> None:
+    """The one test of a damaged name, for whatever is compared as text: in events, rates and block lists."""
+    is_rewritten = mask_of(pc.match_substring_regex(text, f"^(?:{pattern})$"))
+    faults.add(is_rewritten, lambda row: f"{field} {shown(text[row])} {REWRITTEN}")
 
 
 def reject_changed(field: str, written: pa.Array, clean: pa.Array, faults: Faults) -> None:
@@ -56,9 +64,3 @@ def without_padding(written: pa.Array, clean: pa.Array, columns: list[pa.Array])
 
 def why_rejected(field: str, written: str) -> str:
     return f"{field} {written[:60]!a} has odd spaces or accents; {ADVICE}"
-
-
-def _numbered_address(digits: str) -> str:
-    if len(digits) < 40 and _FIRST_ADDRESS <= int(digits) < 2**128:
-        return values.address(int(digits))
-    return digits

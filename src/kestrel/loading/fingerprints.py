@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from kestrel.counting.text import Text, hash_keys
 from kestrel.errors import Conflict, Invalid
+from kestrel.loading.jsonrows import damaged
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted
 from kestrel.loading.rowids import RowIds, numbers_in
@@ -61,9 +62,10 @@ def hashed(part: FilePart, answer: Answer, mapping: Mapping, was_taken: Mask) ->
     too_new = dict.fromkeys(valid[is_new].tolist(), f"time is in the future, by the cluster's clock, {clock}")
     json = (part.convert_for_digest() if part.convert_for_digest else events).json
     whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
-    events, flawed = fitted(events, mapping, part.flaws, part.marks)
+    events, flawed = fitted(events, mapping, part.flaws, part.survey)
     is_known = _among(was_taken, numbers - 1)
-    for index in valid[is_known & np.isin(events.lines[valid], [*part.flaws])].tolist():
+    misnamed = damaged(events, mapping) if flawed and is_known.any() else {}
+    for index in valid[is_known & (np.isin(events.lines[valid], [*part.flaws]) | np.isin(valid, [*misnamed]))].tolist():
         flawed.pop(index, None)  # It is too late to mend the row. An unread amount needs only a flag, so that stays.
     # With --click-column a row has two events. It is taken or rejected whole, or its click could never be mended.
     flaws = {int(numbers[at]): flawed[int(valid[at])] for at in np.flatnonzero(np.isin(valid, [*flawed]))}

@@ -17,15 +17,17 @@ from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
-from kestrel.loading import cleaning, jsontext, values
+from kestrel.loading import cleaning, jsontext
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.mapping import FIELDS, NAMES, Mapping, advice_on
+from kestrel.loading.mapping import AGENT_AS_ONE_WORD, COMPARED, FIELDS, NAMES, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
 from kestrel.loading.rows import Events, Faults, Integers, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
 _PLAIN = re.compile(rb'".*|-?\d+')
+_NULLS = dict.fromkeys(NAMES, r"\N NULL #N/A") | {"user": r"\N NULL #N/A NA N/A n/a NaN nan None <NA> (null) -"}
+"""How programs write a null in a table. Many users would become one, and a click cap would take their clicks."""
 _members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
@@ -88,7 +90,8 @@ def _other_spellings(field: str) -> str:
     return "|".join(field[:at] + other + "".join(loose[at + 1 :]) for at, other in enumerate(others))
 
 
-_OTHER_SPELLING = rf'"(?:{"|".join(map(_other_spellings, FIELDS))})"\s*:'
+_OTHER_SPELLING = rf'"(?:{"|".join(map(_other_spellings, FIELDS))}|(?i:{AGENT_AS_ONE_WORD}))"\s*:'
+_FIELD_OF = dict(zip(FIELDS, FIELDS, strict=True)) | {AGENT_AS_ONE_WORD: "user_agent"}
 
 
 def _with_field_names(events: Events) -> Events:
@@ -99,8 +102,8 @@ def _with_field_names(events: Events) -> Events:
     for index in indexes.tolist():
         with suppress(msgspec.DecodeError, RecursionError):  # The cluster says what is wrong with it.
             members = _members_of(lines[index])
-            renamed = [key for key, raw in members.items() if column_key(key) in FIELDS and _PLAIN.fullmatch(raw)]
-            if names := {column_key(key): key for key in renamed if column_key(key) not in members}:
+            fields = {_FIELD_OF.get(column_key(key)): key for key, raw in members.items() if _PLAIN.fullmatch(raw)}
+            if names := {name: key for name, key in fields.items() if name and name not in members}:
                 members |= {name: members.pop(key) for name, key in names.items()}
                 lines[index] = jsontext.dumps(members) + "\n"
     return Events(events.lines, pa.array(lines, pa.string()), events.rejects)
@@ -135,14 +138,30 @@ def _of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
         yield columns, places[indexes]
 
 
-def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, str]:
-    """The events in which one of these fields lost bytes, each with a reason to reject it."""
-    return {
-        index: f"{name} is not valid text; {advice}"
-        for columns, indexes in _of_any_type(events)
-        for name in names
-        for index in indexes[mask_of(pc.match_substring(columns.text(name).to_arrow(), "\ufffd"))].tolist()
-    }
+def garbled(events: Events) -> list[int]:
+    """The indexes of the events in which an id or name lost bytes."""
+    texts = ((indexes, columns.text(name)) for columns, indexes in _of_any_type(events) for name in NAMES)
+    return [at for own, text in texts for at in own[mask_of(pc.match_substring(text.to_arrow(), "\ufffd"))].tolist()]
+
+
+def damaged(events: Events, mapping: Mapping) -> dict[int, str]:
+    """By index, why the mapped events of any format have a name that is not what its sender wrote."""
+    is_like_api, reasons = mapping.reads == "json" and mapping.is_identity, dict[int, str]()
+    for columns, indexes in () if mapping.verbatim else _of_any_type(events):
+        faults = Faults()
+        for name in (name for name in COMPARED if name not in mapping.constants):
+            if (text := columns.text(name).to_arrow()).null_count < len(text):
+                cleaning.reject_rewritten(name, text, faults, cleaning.ROUNDED if is_like_api else cleaning.RESPELLED)
+                if mapping.reads == "table" and name in _NULLS:
+                    _reject_nulls(name, text, faults)
+        reasons |= {int(indexes[row]): reason for row, reason in faults.reasons.items()}
+    return reasons
+
+
+def _reject_nulls(name: str, text: pa.Array, faults: Faults) -> None:
+    advice = "may mean no value; if so pass --null '{}', and if it is a real name pass --verbatim"
+    is_null = mask_of(pc.is_in(text, pa.array(_NULLS[name].split())))
+    faults.add(is_null, lambda row: f"{name} '{text[row]}' {advice.format(text[row])}")
 
 
 def _cleaned(events: Events, spelling: Spelling) -> Events:
@@ -154,8 +173,6 @@ def _cleaned(events: Events, spelling: Spelling) -> Events:
         for name in (name for name in FIELDS if name not in ("type", "time")):
             sent = columns.text(name).to_arrow()
             clean = cleaning.cleaned(name, sent)
-            if name == "id":
-                values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
             if spelling is Spelling.UNDECLARED and name in NAMES:
                 cleaning.reject_changed(name, sent, clean, faults)
             elif not clean.equals(sent):

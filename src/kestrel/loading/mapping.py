@@ -4,6 +4,7 @@ import shlex
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property, partial
+from typing import Literal
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +20,10 @@ from kestrel.loading.timeformat import TimeFormat
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
 NAMES = ("id", "advertiser", "campaign")
 FIELDS = (*REQUIRED, "user", "ip", "user_agent", "publisher", "server")
+COMPARED = (*NAMES, "user", "ip", "publisher", "server")
+"""The fields whose whole text decides what counts."""
+AGENT_AS_ONE_WORD = "useragent"
+"""The key of `UserAgent`. Sources store digests of keys, so `column_key` can't make it `user_agent`."""
 _TYPES = pa.array(BUILT_IN_TYPES)
 _YES = pa.array(["1", "1.0", "true", "t", "yes", "y"])
 _NO = pa.array(["0", "0.0", "false", "f", "no", "n"])
@@ -63,6 +68,9 @@ class Mapping:
     """The fields of the cluster's views. Like `summed`, they can refuse a file or a row, but change no event."""
     without: tuple[str, ...] = ()
     """Fields of sums and views that these events may miss."""
+    unset: str | None = None
+    """Whether an amount that Protobuf leaves out is `zero` or `missing`."""
+    reads: Literal["json", "table", "parquet"] = "json"
     for_digest: bool = False
     """Gives the events of which sources store a digest. Those may depend on neither the cluster nor the release."""
 
@@ -106,11 +114,17 @@ class Mapping:
 
     @cached_property
     def read_keys(self) -> set[str]:
-        return {key for keys in self.sources.values() for key in keys} | self.needed_keys
+        keys = {key for keys in self.sources.values() for key in keys} | self.needed_keys
+        return keys | {AGENT_AS_ONE_WORD} if self._finds_agent else keys
+
+    @property
+    def _finds_agent(self) -> bool:
+        return not (self.for_digest or "user_agent" in (*self.columns, *self.constants))
 
     @property
     def may_drop_keys(self) -> bool:
-        return self.drop_unmapped or not self.read_keys.issubset(FIELDS)
+        moves = any(name != column for name, column in (self.amounts | self.keys).items())
+        return self.drop_unmapped or moves or not self.read_keys.issubset([*FIELDS, AGENT_AS_ONE_WORD])
 
     @property
     def needed_keys(self) -> set[str]:
@@ -143,7 +157,7 @@ class Mapping:
         """Whether `for_digest` changes nothing for a text table with these `Rows.names`."""
         is_respelled = any(key != name and self.keeps(key) and key not in FIELDS for key, name in names.items())
         has_source = any(name.startswith("source_") for name in (*names, *self.columns, *self.constants))
-        return not (self.renamed or self._joined_keys or is_respelled or has_source)
+        return not (self.renamed or self._joined_keys or is_respelled or has_source or AGENT_AS_ONE_WORD in names)
 
     def check_measured(self, names: Collection[str]) -> None:
         """Raises if a sum or view would miss one of these columns, because it is spelled otherwise or not kept."""
@@ -207,6 +221,9 @@ class Mapping:
         faults = Faults()
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
         by_key = {column_key(name): column for name, column in plain.items()}
+        if self._finds_agent and (agents := by_key.get(AGENT_AS_ONE_WORD)) is not None:
+            both = (values.as_text("user_agent", each, faults) for each in (by_key.get("user_agent", agents), agents))
+            by_key["user_agent"] = pc.coalesce(*both)
         members = self._fields(by_key, rows, faults)
         names = {} if self.for_digest else rows.names
         for name, column in plain.items():
@@ -214,8 +231,6 @@ class Mapping:
                 kept = column if self.for_digest else values.as_kept(column)
                 kept = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
                 members[self.kept_name(name if name in FIELDS else names.get(name, name), by_key)] = kept
-        numbers = {*rows.numeric, *(key for key, column in by_key.items() if values.is_number(column.type))}
-        numeric = [name for name, keys in self.sources.items() if numbers.issuperset(keys) and name not in self.values]
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False
@@ -229,6 +244,7 @@ class Mapping:
             members["type"] = _TYPES.take((np.diff(order, prepend=-1) == 0).astype(np.int8))
         rejects = [Reject(int(rows.lines[row]), reason, _content(rows, row)) for row, reason in faults.reasons.items()]
         rejects = sorted(rows.rejects + rejects, key=lambda reject: reject.line)
+        numeric = {name: rows.numeric[keys[0]][order] for name, keys in self.sources.items() if keys[0] in rows.numeric}
         return Events(rows.lines[order], jsontext.objects(members.items(), rest), rejects, numeric=numeric)
 
     def _fields(self, columns: dict[str, pa.Array], rows: Rows, faults: Faults) -> dict[str, pa.Array]:
@@ -245,9 +261,6 @@ class Mapping:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
             _require(name, fields[name], self.sources.get(name, ()), faults)
-        for name in () if self.verbatim else NAMES:
-            if name not in self.constants:
-                values.refuse_rewritten_numbers(name, fields[name], faults)
         written, fields["type"] = fields["type"], pc.ascii_lower(fields["type"])
         faults.add(~self._are_types(fields["type"]), lambda row: f"type {shown(written[row])} {self._type_advice}")
         fields["time"] = pa.array(self.time.read(fields["time"], faults))
@@ -262,12 +275,12 @@ class Mapping:
         if self._rejects_changes(name):
             for before, after in zip(written, parts, strict=True):
                 cleaning.reject_changed(name, before, after, faults)
-        elif name == "id" and self.spelling is Spelling.TABLE:
+        elif name == "id" and self.spelling is Spelling.UNDECLARED:
             for before, after in zip(written, parts, strict=True):
                 cleaning.reject_changed(name, cleaning.without_padding(before, after, row), after, faults)
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
-        for part in parts if name in NAMES and len(parts) > 1 and not self.verbatim else ():
-            values.refuse_rewritten_numbers(name, part, faults, whole_too=False)
+        for part in parts if name in COMPARED and len(parts) > 1 and not self.verbatim else ():
+            cleaning.reject_rewritten(name, part, faults, cleaning.ROUNDED)  # An id may have a price of 2.0 in it.
         if name == "id" and len(parts) > 1:
             text = values.shortened(text)
         if replacements := self.values.get(name):
@@ -286,7 +299,7 @@ class Mapping:
         return f"is neither {types}; translate it, as in --value type:1=impression, or use `cluster set --add-type`"
 
     def _rejects_changes(self, name: str) -> bool:
-        return self.spelling is Spelling.UNDECLARED and name in NAMES
+        return self.spelling is Spelling.UNDECLARED and name in NAMES and self.reads != "table"
 
     def _constant(self, name: str, value: str) -> pa.Scalar:
         spelled = self._spelled(name, pa.array([value]))[0]

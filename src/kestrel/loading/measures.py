@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import replace
 from decimal import Decimal
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,17 +20,25 @@ import pyarrow.compute as pc
 
 from kestrel.client.transport import Request, Transport
 from kestrel.counting.decode import without_half_pairs
-from kestrel.loading import amounts, values
-from kestrel.loading.jsonrows import changed, mapped
+from kestrel.counting.reference import amount_of
+from kestrel.counting.types import BUILT_IN_TYPES
+from kestrel.errors import Invalid
+from kestrel.loading import amounts, cleaning, values
+from kestrel.loading.jsonrows import changed, damaged, mapped
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.members import Members, mend_half_pairs
 from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
 
-Marks = Callable[[str], set[str]]
-"""For a field, the decimal marks that its column proves elsewhere in the file."""
-
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
 _SHORT_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,2})?")
+
+
+class Survey(NamedTuple):
+    """What a file as a whole shows about a field, wherever its parts begin and end."""
+
+    marks: Callable[[str], set[str]]
+    """The decimal marks that its column proves."""
+    has: Callable[[str], bool]
 
 
 async def with_measured_fields(mapping: Mapping, transport: Transport, patience: float) -> Mapping:
@@ -43,39 +52,58 @@ def _members(events: Events) -> Members:
     return Members(mend_half_pairs(events.json)[0], arrays=False)
 
 
-def check_names(events: Events, mapping: Mapping) -> None:
-    """`Mapping.check_measured` for JSON that is not yet mapped, where each row has its own names."""
+def check_names(events: Events, mapping: Mapping) -> list[str]:
+    """`Mapping.check_measured` for JSON that is not yet mapped, where each row has its own names. Returns them all."""
     members = _members(events)
     for field in mapping.measured:
         for name in members.names_of(members.named(field, measure_key)) or [""]:
             mapping.check_measured([name])
+    return members.names
 
 
-def mapped_messages(events: Events, mapping: Mapping) -> Events:
-    """For a consumer. It stops only if its own flags would drop a field, and leaves other values to their senders."""
+def mapped_messages(events: Events, mapping: Mapping, is_unset: Callable[[int, str], bool] | None) -> Events:
+    """For a consumer. It stops only if it would itself lose or invent a value, and leaves others to their senders.
+
+    `is_unset` says whether the message of a line leaves out the key for which its format has put a 0.
+    """
     if mapping.measured:
         mapping.check_measured(mapping.measured.intersection(_members(events).names))
     events, reasons = fitted(mapped(events, mapping), replace(mapping, summed={}, viewed=()), {})
-    return events.without(reasons)
+    events = events.without(reasons)
+    for field in mapping.summed if is_unset and mapping.unset != "zero" and len(events.lines) else ():
+        key, *_ = mapping.sources.get(field, [mapping.amounts.get(field, field)])
+        zeros = np.flatnonzero(_match(_column(events, field), r'"?0(\.0)?"?') & _are_summed(events, field, mapping))
+        unset = [row for row in zeros.tolist() if is_unset and is_unset(events.lines[row], key)]
+        if unset and not mapping.unset and field not in mapping.constants:
+            raise Invalid(
+                f"a sum reads {field}, and a message has 0 or no value for it. Protobuf writes those alike unless the "
+                "field is `optional`, so pass --unset zero or --unset missing"
+            )
+        events = changed(events, {row: {field: None} for row in unset if field not in mapping.constants})
+    return events
+
+
+def _column(events: Events, field: str) -> pa.Array:
+    return (members := _members(events)).column(members.named(field, str), take=False)
+
+
+def _were_texts(events: Events, field: str, raw: pa.Array) -> Mask:
+    return mask_of(pc.starts_with(raw, '"')) & ~events.numeric.get(field, np.zeros(len(raw), np.bool_))
 
 
 def marks_of(events: Events, field: str) -> set[str]:
-    return _marks_in((members := _members(events)).column(members.named(field, str), take=False))
-
-
-def _marks_in(raw: pa.Array) -> set[str]:
-    return amounts.marks_in(raw.filter(pc.starts_with(raw, '"')))
+    return amounts.marks_in((raw := _column(events, field)).filter(_were_texts(events, field, raw)))
 
 
 def fitted(
-    events: Events, mapping: Mapping, flaws: dict[int, str], marks: Marks | None = None
+    events: Events, mapping: Mapping, flaws: dict[int, str], survey: Survey | None = None
 ) -> tuple[Events, dict[int, str]]:
     """The same events in the same order, and by index the reasons to reject some. Those include `Rows.flaws`.
 
-    A stream has no `marks`, and its values prove nothing: which of them arrive together is chance.
+    A topic has no `survey`, and its values prove nothing: which of them arrive together is chance.
     """
     flawed = np.flatnonzero(np.isin(events.lines, [*flaws])).tolist()
-    reasons = {index: flaws[int(events.lines[index])] for index in flawed}
+    reasons = damaged(events, mapping) | {index: flaws[int(events.lines[index])] for index in flawed}
     if not ((fields := {*mapping.measured, *mapping.amounts, *mapping.keys}) and len(events.lines)):
         return events, reasons
     members, changes = _members(events), defaultdict[int, dict[str, str | None]](dict)
@@ -83,22 +111,28 @@ def fitted(
         rows = members.rows[named := members.named(field, str)]
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
-        raw, is_amount = members.column(named, take=False), _are_amounts(events, field, mapping)
-        is_key, is_named = field in (*mapping.keys, *mapping.viewed), field in (*mapping.amounts, *mapping.keys)
-        mark = "." if field in events.numeric else mapping.decimal
-        is_either = is_amount & (mark is None) & _match(raw, rf'"\s*{amounts.EITHER}\s*"')
-        proven = _marks_in(raw) | marks(field) if marks and is_either.any() else set()
-        text = "[0-9]" if mark == "," else "[0-9.]"
-        is_odd = is_amount & ~(_match(raw, f'"?{amounts.PLAIN}"?') & _match(raw, f'"{text}+"|[0-9.]+'))
-        is_odd |= is_either & (proven != {"."})
+        raw, is_named = members.column(named, take=False), field in (*mapping.amounts, *mapping.keys)
+        is_amount = np.ones(len(raw), np.bool_) if field in mapping.amounts else _are_summed(events, field, mapping)
+        is_filled = is_named or len(named) or field in (*mapping.columns, *mapping.constants)
+        if survey and not is_filled and is_amount.any() and not survey.has(field):
+            raise Invalid(
+                f"a sum reads the field {shown(field)}, and no row has it; name its column with "
+                f"--amount {shlex.quote(f'{field}=COLUMN')}, or pass --without {shlex.quote(field)} if there is none"
+            )
+        is_key, is_text = field in (*mapping.keys, *mapping.viewed), _were_texts(events, field, raw)
+        is_either = is_amount & is_text & (not mapping.decimal) & _match(raw, rf'"\s*{amounts.EITHER}\s*"')
+        proven = survey.marks(field) if survey and is_either.any() else set()
+        is_odd = is_amount & ~_match(raw, f'"?{amounts.PLAIN}"?') | is_either & (proven != {"."})
+        if mapping.decimal == ",":
+            is_odd |= is_amount & is_text & mask_of(pc.match_substring(raw, "."))
         if is_key:
-            is_odd |= ~_match(raw, _PLAIN_KEY) | _match(raw, f'"(?:{values.ROUNDED})"')
+            is_odd |= ~_match(raw, _PLAIN_KEY) | _match(raw, f'"(?:{cleaning.ROUNDED})"')
         if (is_named or is_key) and mapping.nulls:
             is_odd |= mask_of(pc.is_in(pc.ascii_trim(raw, '"'), pa.array(mapping.nulls, pa.string())))
         is_odd &= mask_of(pc.not_equal(raw, "null"))
         for row, value in zip(np.flatnonzero(is_odd).tolist(), raw.filter(is_odd).to_pylist(), strict=True):
             try:
-                read = _read(value, mapping, is_key, is_amount[row], mark, proven)
+                read = _read(value, mapping, is_key, is_amount[row], mapping.decimal if is_text[row] else ".", proven)
                 if is_named and value[0] not in "[{":
                     changes[row][field] = read
                 elif not _reaches(value, read, is_amount[row]):
@@ -114,13 +148,12 @@ def _match(raw: pa.Array, pattern: str) -> Mask:
     return mask_of(pc.match_substring_regex(raw, f"^(?:{pattern})$"))
 
 
-def _are_amounts(events: Events, field: str, mapping: Mapping) -> Mask:
-    is_amount = np.full(len(events.lines), field in mapping.amounts)
-    if field in mapping.summed and field not in mapping.amounts:
-        columns, valid, _ = events.decoded(mapping.added_types or ())
-        types = columns.to_arrow(("type",))["type"].combine_chunks()
-        is_amount[valid] = mask_of(pc.is_in(types, pa.array(mapping.summed[field], pa.string())))
-    return is_amount
+def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:
+    is_summed = np.zeros(len(events.lines), np.bool_)
+    if types := mapping.summed.get(field):
+        columns, valid, _ = events.decoded([name for name in types if name not in BUILT_IN_TYPES])
+        is_summed[valid] = mask_of(pc.is_in(columns.to_arrow(("type",))["type"].combine_chunks(), pa.array(types)))
+    return is_summed
 
 
 def _text(value: str) -> str:
@@ -135,12 +168,17 @@ def _read(
     text = text if mapping.verbatim and not is_amount else text.strip()
     if text in ("", *mapping.nulls):
         return None
-    is_rounded = re.fullmatch(values.ROUNDED, text) and (not is_number or Decimal(text) >= 2**53)
+    is_rounded = re.fullmatch(cleaning.ROUNDED, text) and (not is_number or Decimal(text) >= 2**53)
     if is_key and is_rounded and not (is_amount or mapping.verbatim):
-        raise ValueError(values.REWRITTEN)
+        raise ValueError(cleaning.REWRITTEN)
     if is_number:
         text, mark = values.without_idle_zeros(Decimal(text)), "."
-    return amounts.plain(text, mark, proven) if is_amount else text
+    if not is_amount or amount_of(number := amounts.plain(text, mark, proven)) is not None:
+        return number if is_amount else text
+    written = f" with a decimal {'point' if mark == '.' else 'comma'}" if mark else ""
+    raise ValueError(
+        f"is not a number from 0 to below 1000000000{written}; mend it, or name it with --null if it means no value"
+    )
 
 
 def _reaches(value: str, read: str | None, is_amount: bool) -> bool:

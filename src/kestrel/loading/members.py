@@ -37,13 +37,13 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
             reader.reasons.setdefault(row, f"{key} has half of a surrogate pair; send whole characters")
     rest = members.rest(mapping)
     own = (key for name, keys in mapping.sources.items() if name not in FIELDS for key in keys)
-    numeric = [key for key in own if not pc.match_substring_regex(found[key], '^".*[.,]').true_count]
+    numeric = {key: ~mask_of(pc.match_substring(found[key], '"')) for key in own}
     if not reader.reasons:
         return Rows(events.lines, columns, rest=rest, ids=events.ids, numeric=numeric)
     kept = np.delete(np.arange(len(lines)), list(reader.reasons))
     columns = {key: column.take(kept) for key, column in columns.items()}
     rejects = Events(events.lines, events.json).without(reader.reasons).rejects
-    ids = events.ids and events.ids.take(kept)
+    ids, numeric = events.ids and events.ids.take(kept), {key: rows[kept] for key, rows in numeric.items()}
     return Rows(events.lines[kept], columns, rejects, rest.take(kept), ids, numeric=numeric)
 
 

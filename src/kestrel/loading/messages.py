@@ -5,7 +5,7 @@ bytes of a schema's id before it.
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from kestrel.errors import Invalid
 from kestrel.loading.jsonfile import taken_apart
 from kestrel.loading.jsonrows import garbled, has_key, record_of
-from kestrel.loading.mapping import NAMES, Mapping, advice_on
+from kestrel.loading.mapping import Mapping, advice_on
 from kestrel.loading.measures import mapped_messages
 from kestrel.loading.rows import Events, lines_of
 
@@ -28,7 +28,12 @@ _to_bracket = re.compile(rb'(?:[^"\[\]{}]++|%b)*+[\[\]{}]' % _STRING, re.DOTALL)
 _to_bracket_or_comma = re.compile(rb'(?:[^"\[\]{},]++|%b)*+[\[\]{},]' % _STRING, re.DOTALL).match
 
 
-def to_events(values: Sequence[bytes], mapping: Mapping, names: Sequence[str] = ()) -> Events:
+def to_events(
+    values: Sequence[bytes],
+    mapping: Mapping,
+    names: Sequence[str] = (),
+    is_unset: Callable[[int, str], bool] | None = None,
+) -> Events:
     """Each event's line is the index of its message. For making ids, `names` holds a unique one for each message."""
     data, lines = b"\n".join([*values, b""]), np.arange(len(values))
     if data.count(b"\n") != len(values) or not all(value[:1] == b"{" for value in values):
@@ -40,8 +45,12 @@ def to_events(values: Sequence[bytes], mapping: Mapping, names: Sequence[str] = 
     if mapping.make_ids:
         places = pa.array(np.arange(len(events.lines)) - events.lines.searchsorted(events.lines)).cast(pa.string())
         events.ids = pc.binary_join_element_wise(pa.array(names, pa.string()).take(events.lines), places, "-")
-    events = mapped_messages(events, mapping) if len(lines) else events
-    return events if readable == data else events.without(garbled(events, NAMES, "send it as UTF-8"))
+    events = mapped_messages(events, mapping, is_unset) if len(lines) else events
+    suspect = () if readable == data else garbled(events)
+    lossy = (
+        at for at in suspect if (text := _text(values[events.lines[at]])).decode(errors="replace").encode() != text
+    )
+    return events.without(dict.fromkeys(lossy, "an id or name is not valid text; send it as UTF-8"))
 
 
 def is_binary(value: bytes) -> bool:
@@ -86,7 +95,7 @@ class Gate:
     """Holds messages back while the flags look wrong, since a committed message is never read again."""
 
     def __init__(self, mapping: Mapping) -> None:
-        self._missing = set() if mapping.is_identity else mapping.needed_keys
+        self._missing = set() if mapping.is_identity else {*mapping.needed_keys, *mapping.renamed}
         """The keys that the mapping names, until each has turned up. One may be a typing error."""
         self._searched = 0
 

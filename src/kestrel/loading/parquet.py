@@ -19,11 +19,9 @@ ROWS_IN_BATCH = 16_384
 
 
 class Parquet:
-    def __init__(self, file: BinaryIO) -> None:
+    def __init__(self, file: BinaryIO, replace_bad_bytes: bool) -> None:
         self._file = pq.ParquetFile(file, buffer_size=MIB, pre_buffer=False, page_checksum_verification=True)
-        self._rows_read = 0
-        self.bad_line: int | None = None
-        """The first row with text that is not UTF-8. Such bytes read as U+FFFD."""
+        self._rows_read, self._replace_bad_bytes = 0, replace_bad_bytes
 
     @property
     def fraction_read(self) -> float:
@@ -44,10 +42,11 @@ class Parquet:
             lines = np.arange(batch.num_rows, dtype=np.int64) + self._rows_read + 1
             columns = dict(zip(batch.schema.names, batch.columns, strict=True))
             columns |= {path: in_column(columns[root], path.split(".")[1:]) for path, root in paths.items()}
-            columns = {name: self._mended(values.plain(column)) for name, column in columns.items()}
+            columns = {name: self._checked(name, values.plain(column)) for name, column in columns.items()}
             self._rows_read += batch.num_rows
             flaws = {int(lines[row]): reason for row, reason in _unreadable_measures(columns, mapping).items()}
-            yield Rows(lines, columns, paths=paths, flaws=flaws)
+            numbers = (column_key(name) for name, column in columns.items() if values.is_number(column.type))
+            yield Rows(lines, columns, paths=paths, flaws=flaws, numeric=dict.fromkeys(numbers, lines > 0))
 
     def _batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
         yield from self._file.iter_batches(ROWS_IN_BATCH, columns=names, use_threads=False)
@@ -63,14 +62,14 @@ class Parquet:
             pass
         raise Invalid(f"no row has {path}; {root} is a {self._file.schema_arrow.field(root).type}")
 
-    def _mended(self, column: pa.Array) -> pa.Array:
+    def _checked(self, name: str, column: pa.Array) -> pa.Array:
         try:
             if column.type == pa.string():
                 column.validate(full=True)
         except pa.ArrowInvalid:
-            column = values.each(column.view(pa.binary()), lambda raw: raw.decode(errors="replace"))
-            row = pc.index(pc.match_substring(column, "\ufffd"), True).as_py()
-            self.bad_line = self.bad_line or self._rows_read + 1 + row
+            if not self._replace_bad_bytes:
+                raise Invalid(f"{name} has text that is not UTF-8; mend it, or pass --replace-bad-bytes") from None
+            return values.each(column.view(pa.binary()), lambda raw: raw.decode(errors="replace"))
         return column
 
 

@@ -6,7 +6,7 @@
 import re
 import subprocess
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache
 from operator import attrgetter, methodcaller
 from pathlib import Path, PurePosixPath
@@ -15,62 +15,66 @@ from typing import Any
 import msgspec
 from google.protobuf import json_format
 from google.protobuf.descriptor import Descriptor, FieldDescriptor, FileDescriptor
-from google.protobuf.descriptor_pb2 import FileDescriptorSet
+from google.protobuf.descriptor_pb2 import DescriptorProto, FileDescriptorSet
 from google.protobuf.descriptor_pool import DescriptorPool
 from google.protobuf.message_factory import GetMessageClass
 
 from kestrel.errors import Invalid
-from kestrel.loading.floats import as_written
 from kestrel.loading.registry import Schema
+from kestrel.loading.values import Binary, as_written
 from kestrel.python import python_module
 
 _MAIN = "kestrel-schema.proto"
 _MAP_ENTRY = re.compile(r"option\s+map_entry\s*=\s*true\s*;")
-"""A schema that was printed from a descriptor spells its maps so, which protoc refuses. They are read as lists."""
+"""A schema that was printed from a descriptor spells its maps so, which protoc refuses."""
+_WAS_MAP_ENTRY = "kestrel_map_entry"
+"""A reserved name takes the option's place until the schema is compiled."""
 Convert = Callable[[Any], Any]
+Parse = Callable[[bytes], Any]
+_SCALARS: dict[int, Convert] = {FieldDescriptor.TYPE_FLOAT: as_written, FieldDescriptor.TYPE_BYTES: Binary}
 
 
-def plain_reader(path: Path, name: str) -> Callable[[bytes], object]:
+def plain_parser(path: Path, name: str) -> Parse:
     """For messages without framing. Imports are found beside the file, or in a folder above it."""
     path = path.resolve(strict=True)
     file = _compile(path.name, [*path.parents])
     for each in name.lstrip("."), f"{file.package}.{name}":
         try:
-            return _reader(file.pool.FindMessageTypeByName(each))
+            return GetMessageClass(file.pool.FindMessageTypeByName(each)).FromString
         except KeyError:
             continue
     raise Invalid(f"{path} has no message {name}; it has {', '.join(file.message_types_by_name) or 'none'}")
 
 
-def framed_reader(schema: Schema) -> Callable[[bytes], object]:
+def framed_parser(schema: Schema) -> Parse:
     """Such a message begins with the place of its type in the schema: a count, and that many indexes."""
     with tempfile.TemporaryDirectory() as folder:
         for name, text in (*schema.references.items(), (_MAIN, schema.text)):
             if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
                 raise Invalid(f"it imports {name!r}, which is not a relative path")
             (path := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(_MAP_ENTRY.sub("", text), "utf-8")
+            path.write_text(_MAP_ENTRY.sub(f'reserved "{_WAS_MAP_ENTRY}";', text), "utf-8")
         file = _compile(_MAIN, [Path(folder)])
 
     @cache
-    def reader_at(*indexes: int) -> Callable[[bytes], object]:
+    def parser_at(*indexes: int) -> Parse:
         choices = [*file.message_types_by_name.values()]
         for index in indexes:
             kind = choices[index]
             choices = [*kind.nested_types]
-        return _reader(kind)
+        return GetMessageClass(kind).FromString
 
-    def read(data: bytes) -> object:
+    def parse(data: bytes) -> object:
         if data[0] == 0:
-            return reader_at(0)(data[1:])
+            return parser_at(0)(data[1:])
         count, at = _varint(data, 0)
         indexes = []
         for _ in range(count):
             index, at = _varint(data, at)
             indexes.append(index)
-        return reader_at(*indexes)(data[at:])
+        return parser_at(*indexes)(data[at:])
 
-    return read
+    return parse
 
 
 def _varint(data: bytes, start: int) -> tuple[int, int]:
@@ -97,14 +101,25 @@ def _compile(name: str, folders: list[Path]) -> FileDescriptor:
         files = FileDescriptorSet.FromString(Path(scratch, "set").read_bytes()).file
     pool = DescriptorPool()
     for each in files:
+        _restore_maps(each.message_type)
         pool.Add(each)
     found: FileDescriptor = pool.FindFileByName(name)
     return found
 
 
-def _reader(kind: Descriptor) -> Callable[[bytes], object]:
-    parse, convert = GetMessageClass(kind).FromString, _converter(kind)
-    return lambda data: convert(parse(data))
+def _restore_maps(kinds: Iterable[DescriptorProto]) -> None:
+    for kind in kinds:
+        kind.options.map_entry |= _WAS_MAP_ENTRY in kind.reserved_name
+        _restore_maps(kind.nested_type)
+
+
+def read(parse: Parse, messages: Iterable[bytes]) -> list[object]:
+    return [_converter(message.DESCRIPTOR)(message) for message in map(parse, messages)]
+
+
+def on_the_wire(message: Any) -> dict[str, Any]:
+    """Without the fields that were left out. One that can't be unset is left out if it is 0."""
+    return json_format.MessageToDict(message, preserving_proto_field_name=True)
 
 
 @cache
@@ -154,4 +169,4 @@ def _value_converter(field: FieldDescriptor) -> Convert | None:
     if field.enum_type:
         names = {each.number: each.name for each in reversed(field.enum_type.values)}
         return lambda number: names.get(number, number)
-    return as_written if field.type == FieldDescriptor.TYPE_FLOAT else None
+    return _SCALARS.get(field.type)

@@ -175,8 +175,8 @@ class Relay:
         self.gate = Gate(mapping)
         self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
         self._concurrency, self._warn, self._formats = concurrency, warn, formats or Formats()
-        self._lacks_fields = mapping.may_drop_keys
-        """Flags must not drop a key that a sum or view reads, so messages wait until those are known."""
+        self._lacks_fields = self._needs_fields = mapping.may_drop_keys or self._formats.may_be_binary
+        """Flags must not drop a key that a sum or view reads, nor Protobuf invent its 0, so messages wait for those."""
         self._piles: dict[Partition, deque[_Piece]] = {}
         """None is empty, and the one that has waited longest is first."""
         self._piled_bytes = 0
@@ -232,7 +232,7 @@ class Relay:
             raise error
 
     async def _keep_learning(self) -> None:
-        while self._mapping.may_drop_keys:
+        while self._needs_fields:
             try:
                 self._mapping = await with_measured_fields(self._mapping, self._transport, LEARN_EVERY_S)
                 self._lacks_fields = False
@@ -292,7 +292,8 @@ class Relay:
         messages = [message for _, stretch in stretches for message in stretch.messages]
         values = [value for _, stretch in stretches for value in stretch.values]
         names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
-        events = to_events(values, self._mapping, names)
+        is_unset = partial(self._formats.is_unset, messages) if self._formats.may_be_binary else None
+        events = to_events(values, self._mapping, names, is_unset)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
         pieces, spans, found = [], [], [*events.rejects]
         starts = events.lines.searchsorted(edges)

@@ -42,8 +42,8 @@ class Rows:
     """By line, a reason to reject the row that may not have held earlier. A source that has taken the row keeps it."""
     header: Sequence[str] = ()
     """A text table's names, as it spells them."""
-    numeric: Collection[str] = ()
-    """The columns whose text was made from JSON's numbers, so that its point is decimal."""
+    numeric: dict[str, Mask] = field(default_factory=dict)
+    """By a column's key, the rows in which the format has a number and not text. A number's point is decimal."""
 
     @property
     def names(self) -> dict[str, str]:
@@ -73,8 +73,8 @@ class Events:
     rejects: list[Reject] = field(default_factory=list)
     ids: pa.Array | None = None
     """As in `Rows`, until the events are mapped."""
-    numeric: Collection[str] = ()
-    """The mapped fields that came from numbers, not from text."""
+    numeric: dict[str, Mask] = field(default_factory=dict)
+    """As in `Rows`, for the fields that mapping has turned into text."""
     _decoded: Decoded | None = field(default=None, init=False)
     """Without added types."""
 
@@ -91,7 +91,8 @@ class Events:
         keep[list(reasons)] = False
         rejects = [Reject(int(self.lines[at]), why, self.json[at].as_py().rstrip("\n")) for at, why in reasons.items()]
         rejects = sorted(self.rejects + rejects, key=lambda reject: reject.line)
-        return Events(self.lines[keep], self.json.filter(keep), rejects, numeric=self.numeric)
+        numeric = {name: rows[keep] for name, rows in self.numeric.items()}
+        return Events(self.lines[keep], self.json.filter(keep), rejects, numeric=numeric)
 
     def split_at(self, line: int) -> tuple["Events", "Events"]:
         """The events before that line, and the others with their rejects."""

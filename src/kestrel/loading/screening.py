@@ -6,6 +6,7 @@ from hashlib import sha256
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Reply, Request
@@ -83,6 +84,17 @@ class Screen:
         home = partition_of(await asyncio.to_thread(source.first_advertiser), self.partitions)
         file = sha256(source.first_row + msgspec.json.encode(fixed)).digest()[:16]
         reading = Reading(home, file, ways, int(columns.time.min()), int(columns.time.max()), replaces)
+        least = await asyncio.to_thread(lambda: source.least_row) if source.mapping.time.moves_times else None
+        if least is None:
+            return await self._note(source, reading)
+        ways = {flag: way for flag, way in ways.items() if flag in ("--tz", "--shift")}
+        digest = sha256(msgspec.json.encode(least)).digest()[:16]
+        any_order = replace(reading, partition=partition_of(least[1], self.partitions), file=digest, ways=ways)
+        # Times that can't count are only checked, so a file that either reading refuses leaves no note.
+        await self._note(source, replace(any_order, first=0, last=0))
+        return await self._note(source, reading) and await self._note(source, any_order)
+
+    async def _note(self, source: Source, reading: Reading) -> bool:
         try:
             reply = await self.call(Request("POST", "/v1/imports/files", body=msgspec.json.encode(reading)))
         except Conflict as error:

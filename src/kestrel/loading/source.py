@@ -17,37 +17,38 @@ from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import cleaning, w3c
-from kestrel.loading.cleaning import Spelling
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
-from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
-from kestrel.loading.mapping import NAMES, Mapping
-from kestrel.loading.measures import Marks, check_names, fitted, marks_of
+from kestrel.loading.jsonrows import mapped, with_needed_keys
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.measures import Survey, check_names, fitted, marks_of
 from kestrel.loading.parquet import Parquet
 from kestrel.loading.rowids import RowIds, first_row, unhashed
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
-from kestrel.loading.text import Text, misencoded
+from kestrel.loading.text import Text
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.loading.writers import is_being_written
+from kestrel.settings import MINUTE_MS
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
-_ENCODING_ADVICE = "name the file's --encoding, or pass --replace-bad-bytes"
 _IF_WHOLE = "if it is whole, add a line end and run this again"
 _UNENDED = f"has no line end, so it may be half written, and would get another id once it is whole; {_IF_WHOLE}"
 _GROWING = "has no line end, and the file is still being written; run this again once it is whole, or add a line end"
+_LEAST_BY = ("id", "advertiser", "type", "campaign", "time")
 _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": partial(Concatenated, bz2.BZ2Decompressor),
@@ -83,11 +84,11 @@ class FilePart:
     convert_for_digest: Callable[[], Events] | None = None
     """Under `Mapping.for_digest`, if that may give other events."""
     is_first: bool = False
-    marks: Marks | None = None
+    survey: Survey | None = None
 
     def events(self, mapping: Mapping) -> Events:
         """As they are sent."""
-        events, reasons = fitted(self.convert(), mapping, self.flaws, self.marks)
+        events, reasons = fitted(self.convert(), mapping, self.flaws, self.survey)
         return events.without(reasons)
 
 
@@ -118,16 +119,40 @@ class Source:
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
         self._marks: dict[str, set[str]] = {}
         self._searching = threading.Lock()
+        self._names = set[str]()
+        """Of the columns or keys that have been read."""
 
-    def _first_marks(self, field: str) -> set[str]:
-        """Reads the file again, up to the first part in which that field proves a decimal mark."""
+    def _read_again(self, mapping: Mapping) -> Iterator[Events]:
+        """Nothing, for a pipe."""
+        again = Source(self.name, replace(self._layout, checks_first=False), mapping)
+        again.was_taken, again._names = self.was_taken, self._names
+        return (part.convert() for part in again.parts()) if self.size is not None else iter(())
+
+    def _marks_of(self, field: str) -> set[str]:
         with self._searching:
             if field not in self._marks:
-                again = Source(self.name, replace(self._layout, checks_first=False), self.mapping)
-                again.was_taken = self.was_taken
-                with closing(again.parts()) as parts:
-                    self._marks[field] = next(filter(None, (marks_of(each.convert(), field) for each in parts)), set())
+                self._marks[field] = set().union(*(marks_of(each, field) for each in self._read_again(self.mapping)))
             return self._marks[field]
+
+    def _has(self, field: str) -> bool:
+        """JSON has no header, so its first row with the field may come later."""
+        ahead = self._read_again(self.mapping) if self.mapping.reads == "json" else ()
+        return field in self._names or any(field in self._names for _ in ahead)
+
+    @cached_property
+    def least_row(self) -> tuple[Any, ...] | None:
+        """The id, advertiser, type, campaign and written minute of the row with the least id.
+
+        Sorting the file, saving it again and reading it in another zone all leave these as they are.
+        """
+        mapping = replace(self.mapping, time=self.mapping.time.as_written(), drop_unmapped=True, summed={}, viewed=())
+        rows = []
+        for events in self._read_again(mapping):
+            table = events.decoded(mapping.added_types or ()).columns.to_arrow(_LEAST_BY)
+            own = table.filter(pc.equal(table["id"], pc.min(table["id"]))).to_pylist()
+            rows += [tuple((row | {"time": row["time"] // MINUTE_MS}).values()) for row in own]
+            rows = sorted(rows)[:1]
+        return min(rows, default=None)
 
     def first_advertiser(self) -> str:
         """That of the first row which is valid but for its time, so that no time flag changes it."""
@@ -138,18 +163,6 @@ class Source:
         assert batch is not None
         events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
         return str(*events.decoded(mapping.added_types or ()).columns.text("advertiser").to_arrow()[:1])
-
-    @property
-    def warnings(self) -> list[str]:
-        """What was read in a way that the file's writer may not have meant."""
-        if not self._bad_line:
-            return []
-        return [f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD"]
-
-    @property
-    def _bad_line(self) -> int | None:
-        reader = self._parquet or self._text
-        return reader.bad_line if reader and not self._layout.replace_bad_bytes else None
 
     def _open(self) -> io.BufferedReader:
         is_stdin = self.name == "-"
@@ -164,8 +177,7 @@ class Source:
                 for batch in self._batches(file, stack):
                     if self.size is not None:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
-                    if row_ids and self._text and self._bad_line:  # The right encoding would give other ids.
-                        raise Invalid(misencoded(self._bad_line, self._layout.encoding))
+                    self._names.update(batch.names.values() if isinstance(batch, Rows) else ())
                     if isinstance(batch, Rows) and self._text and batch.columns:
                         self.mapping.check_measured(batch.names.values())
                     if not self.first_row:
@@ -179,9 +191,7 @@ class Source:
                         yield self._part(max(lines), batch, doubt, is_first)
                         is_first = False
             except Invalid as error:
-                is_garbled = self._text and self._bad_line and "\ufffd" in str(error)
-                cause = misencoded(self._bad_line or 0, self._layout.encoding) if is_garbled else error
-                raise Invalid(f"{self.name}: {cause}") from error
+                raise Invalid(f"{self.name}: {error}") from error
             except _UNREADABLE as error:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
             self.bytes_read = self.size or 0
@@ -192,8 +202,7 @@ class Source:
         flaws = batch.flaws if isinstance(batch, Rows) else {}
         is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.names)
         for_digest = None if is_plain_table else partial(convert, for_digest=True)
-        marks = None if self.size is None else self._first_marks
-        return FilePart(last_line, convert, others, flaws, for_digest, is_first, marks)
+        return FilePart(last_line, convert, others, flaws, for_digest, is_first, Survey(self._marks_of, self._has))
 
     def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text):
@@ -204,7 +213,7 @@ class Source:
     def _convert(self, batch: Rows | Events, doubt: str, for_digest: bool = False) -> Events:
         mapping = replace(self.mapping, for_digest=for_digest)
         if isinstance(batch, Events) and mapping.measured and len(batch.lines) and not for_digest:
-            check_names(batch, mapping)
+            self._names.update(check_names(batch, mapping))
         events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
         if isinstance(batch, Rows) and self._text and self._text.unended_line:
             unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
@@ -214,13 +223,6 @@ class Source:
                 events = events.without(dict.fromkeys(unended, _GROWING))
             elif doubt:
                 events = events.without(dict.fromkeys(unended, f"has no line end, and {doubt}; {_IF_WHOLE}"))
-        if self._bad_line is None:
-            return events
-        if isinstance(batch, Events) or self._parquet:
-            return events.without(garbled(events, NAMES, _ENCODING_ADVICE))
-        # A table does not say how it is encoded, so here a garbled name means that all its accents are misread.
-        if reasons := garbled(events, (*NAMES, "publisher", "server"), _ENCODING_ADVICE):
-            raise Invalid(f"{self.name}: {misencoded(int(events.lines[min(reasons)]), self._layout.encoding)}")
         return events
 
     def _batches(self, file: Any, stack: ExitStack) -> Iterator[Rows] | Iterator[Events]:
@@ -233,13 +235,13 @@ class Source:
         if layout.format == "parquet" or (layout.format is None and stream.peek(4).startswith(b"PAR1")):
             if stream is not file or self.size is None:  # Parquet is read from its end.
                 stream = _copy_of(stream, stack)
-            self._parquet = Parquet(stream)
+            self._parquet = Parquet(stream, layout.replace_bad_bytes)
+            self.mapping = replace(self.mapping, reads="parquet")
             return self._parquet.read(self.mapping)
         is_pipe = stream is file and self.size is None
         text = self._text = Text(stream, layout.encoding, layout.replace_bad_bytes, is_pipe)
         kind = layout.format or self._format_of(text)
-        if kind not in ("ndjson", "json") and self.mapping.spelling is Spelling.UNDECLARED:
-            self.mapping = replace(self.mapping, spelling=Spelling.TABLE)
+        self.mapping = replace(self.mapping, reads="json" if kind in ("ndjson", "json") else "table")
         match kind:
             case "ndjson":
                 batches = read_ndjson(text)

@@ -16,22 +16,15 @@ LINGER_S = 0.25
 """How long a pipe's text waits for more to fill its piece."""
 
 
-def misencoded(line: int, encoding: str) -> str:
-    return (
-        f"line {line:,} is not {encoding.removesuffix('-sig')} text; name the file's encoding, "
-        "as in --encoding cp1252 or --encoding utf-16, or pass --replace-bad-bytes"
-    )
-
-
 class Text:
-    """All three kinds of line end read as one, and bytes that are not text read as U+FFFD."""
+    """All three kinds of line end read as one."""
 
     def __init__(self, stream: io.BufferedReader, encoding: str, replace_bad_bytes: bool, is_pipe: bool) -> None:
         try:
             b" ".decode(encoding, "ignore")
         except LookupError:
             raise Invalid(f"--encoding {encoding!r} is unknown; try utf-8, utf-16 or cp1252") from None
-        decoder = codecs.getincrementaldecoder(encoding)("replace" if replace_bad_bytes else "surrogateescape")
+        decoder = codecs.getincrementaldecoder(encoding)("replace" if replace_bad_bytes else "strict")
         self._decoder = io.IncrementalNewlineDecoder(decoder, translate=True)
         self._stream = stream
         self._encoding = encoding
@@ -42,14 +35,19 @@ class Text:
         """The number of the line on which the next piece starts."""
         self.unended_line: int | None = None
         """The last line, once it has turned out to have no line end."""
-        self.bad_line: int | None = None
-        """The first line with bytes that are not text, unless the user expects such bytes."""
 
     def read(self, size: int = PIECE_CHARACTERS) -> str:
         """Up to about `size` characters, or what was given back. Empty at the end of the file."""
         piece, self._returned = self._returned, ""
         while not (piece or self._ended):
-            piece = self._mended(self._decoder.decode(self._take(size), final=self._ended))
+            try:
+                piece = self._decoder.decode(self._take(size), final=self._ended)
+            except UnicodeDecodeError as error:
+                line = self.line + error.object.count(b"\n", 0, error.start)
+                raise Invalid(
+                    f"line {line:,} is not {self._encoding.removesuffix('-sig')} text; name the file's encoding, "
+                    "as in --encoding cp1252 or --encoding utf-16, or pass --replace-bad-bytes"
+                ) from None
         self.line += piece.count("\n")
         return piece
 
@@ -88,15 +86,3 @@ class Text:
             pieces.append(self._stream.read1(size))
         self._ended = not pieces[-1]
         return b"".join(pieces)
-
-    def _mended(self, piece: str) -> str:
-        if piece.isascii():
-            return piece
-        try:
-            piece.encode()
-        except UnicodeEncodeError as error:
-            if self.line == 1 and "\0" in piece[:16]:
-                raise Invalid(misencoded(1, self._encoding)) from None
-            self.bad_line = self.bad_line or self.line + piece.count("\n", 0, error.start)
-            return piece.encode(errors="surrogateescape").decode(errors="replace")
-        return piece

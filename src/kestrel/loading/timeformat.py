@@ -37,8 +37,8 @@ _DIRECTIVES = {
 _CLOCK = (
     r"(?:[Tt ,:]+(?P<H>\d\d?):(?P<M>\d\d)(?::(?P<S>\d\d)(?:[.,](?P<f>\d+))?)?\s*(?P<p>[AaPp][Mm])?\s*" + _ZONE + "?)?"
 )
-_RANGE = r"[Tt ,](?P<start>\d\d?)(?::\d\d)? ?-(?P<end>\d\d)(?::?\d\d)?$"
-"""As in 09:00-10:00, which is an hour's start and end, or a time and its offset."""
+_RANGE = r"[Tt ,](?P<start>\d\d?)(?P<minutes>:\d\d)? ?-(?P<end>\d\d)(?::?\d\d)?$"
+"""As in 09:00-10:00, which is an hour's start and end, or a time and its offset. 14-10 may also be 14:10."""
 _NO_PLACES_OFFSET = r"(?:-1[3-9]|\+1[5-9]|[-+]2\d)(?::?\d\d)?$"
 _WEEKDAY = r"(?:[A-Za-z]+,? )?"
 _UNAMBIGUOUS = (
@@ -61,12 +61,17 @@ class TimeFormat:
 
     def __init__(self, pattern: str | None = None, zone: str | None = None, shift_ms: int = 0) -> None:
         self.is_default = pattern is None and zone is None and not shift_ms
+        self.moves_times = zone is not None or bool(shift_ms)
         self._pattern = pattern
         self._zone = None if zone is None else _zone_or_offset(zone)
         self._shift_ms = shift_ms
         self._regexes: tuple[str, ...] = _UNAMBIGUOUS
-        if pattern is not None:
-            self._regexes = () if pattern in (*NANOSECONDS_IN, "excel") else (_regex_for(pattern),)
+        if pattern is not None and pattern not in NANOSECONDS_IN:
+            self._regexes = () if pattern == "excel" else (_regex_for(pattern),)
+
+    def as_written(self) -> "TimeFormat":
+        """Reads what the writer's clock showed, whatever its zone was."""
+        return TimeFormat(self._pattern, "UTC")
 
     def flags(self) -> dict[str, object]:
         return {"--time-format": self._pattern, "--tz": self._zone and str(self._zone), "--shift": self._shift_ms}
@@ -79,7 +84,7 @@ class TimeFormat:
     def read(self, column: pa.Array, faults: Faults) -> Integers:
         """`column` holds text or timestamps. The result is meaningless for rows with a fault."""
         times, is_local, is_read = self._parse(column)
-        if self._pattern is None and pa.types.is_string(column.type):
+        if self._regexes is _UNAMBIGUOUS and pa.types.is_string(column.type):
             _refuse_ranges(column, is_read & ~is_local, faults)
         faults.add(~is_read, lambda row: self._why_unread(str(column[row])))
         is_local &= is_read
@@ -184,9 +189,10 @@ def _refuse_ranges(text: pa.Array, is_absolute: Mask, faults: Faults) -> None:
     endings = pc.utf8_slice_codeunits(text, -13).fill_null("").dictionary_encode()
     found = pc.extract_regex(endings.dictionary, _RANGE)
     start, end = (_numbers(pc.struct_field(found, name)) for name in ("start", "end"))
-    is_range = mask_of(found.is_valid()) & ((start <= end) | ((start == 23) & (end == 0)))
+    is_bare = mask_of(pc.equal(pc.struct_field(found, "minutes"), ""))
+    is_range = mask_of(found.is_valid()) & (is_bare | (start <= end) | ((start == 23) & (end == 0)))
     is_odd = is_range | mask_of(pc.match_substring_regex(endings.dictionary, _NO_PLACES_OFFSET))
-    advice = "may end in a second time, not an offset; write only the start, or pass a --time-format with %z"
+    advice = "may end in minutes or a second time, not an offset; describe it with --time-format, whose %z is an offset"
     faults.add(is_signed & is_odd[endings.indices.to_numpy()], lambda row: f"time {shown(text[row])} {advice}")
 
 

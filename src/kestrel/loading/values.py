@@ -1,4 +1,4 @@
-"""Turns a column of any type into a field's text."""
+"""Turns the plain values of any format into a field's text: numbers, lists, bytes and addresses."""
 
 import ipaddress
 import re
@@ -7,6 +7,7 @@ from base64 import b64encode
 from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
+from functools import lru_cache
 from hashlib import sha256
 from typing import Any
 
@@ -18,12 +19,19 @@ from kestrel.errors import Invalid
 from kestrel.limits import NAME_BYTES
 from kestrel.loading import jsontext
 from kestrel.loading.paths import element, is_list
-from kestrel.loading.rows import Faults, layout_of, mask_of, shown
+from kestrel.loading.rows import Faults, mask_of, shown
 
 INEXACT = "is stored as a floating-point number, which has lost its last digits; export it as text"
 _CONTROL = re.compile(r"[\x00-\x08\x0e-\x1f]")
-REWRITTEN = "looks like a number that a spreadsheet rewrote; export the column as text, or pass --verbatim"
-ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
+_FIRST_ADDRESS = int(ipaddress.ip_address("1.0.0.0"))
+"""No sender has an address in 0.0.0.0/8, so a smaller number is some log's code for one."""
+
+
+class Binary:
+    """Bytes in a message. Unlike `bytes`, no encoder takes them for Base64 before their field is known."""
+
+    def __init__(self, raw: bytes, is_fixed: bool = False) -> None:
+        self.raw, self.is_fixed = raw, is_fixed
 
 
 def plain(column: pa.Array) -> pa.Array:
@@ -37,7 +45,15 @@ def plain(column: pa.Array) -> pa.Array:
 
 
 def is_number(kind: pa.DataType) -> bool:
-    return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
+    return (
+        is_number(kind.value_type) if is_list(kind) else bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
+    )
+
+
+@lru_cache(4096)
+def as_written(single: float) -> float:
+    """The shortest decimal with the same 32 bits. A price of 0.1 would otherwise be summed as 0.100000001."""
+    return float(str(np.float32(single)))
 
 
 def exact_limit(kind: pa.DataType) -> float:
@@ -51,8 +67,11 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         return as_text(name, _only_items(name, column, faults), faults)
     if kind == pa.uuid():
         return each(column.storage, lambda raw: str(uuid.UUID(bytes=raw)))
-    if pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind):
-        return _bytes_as_text(name, column, faults)
+    if (is_fixed := pa.types.is_fixed_size_binary(kind)) or pa.types.is_binary(kind):
+        text = each(column, lambda raw: field_text(name, raw, is_fixed))
+        unread = mask_of(column.is_valid()) & mask_of(text.is_null())
+        faults.add(unread, lambda row: f"{name} {shown(column[row].as_py())} is not UTF-8 text")
+        return text
     if pa.types.is_decimal(kind):
         return each(column, without_idle_zeros)
     if pa.types.is_floating(kind):
@@ -86,17 +105,9 @@ def as_kept_text(name: str, column: pa.Array, faults: Faults, for_digest: bool) 
 
 
 def as_kept(column: pa.Array) -> pa.Array:
-    """An unmapped column. Hive and ClickHouse may store text as bytes, and sums and views need it as text."""
+    """An unmapped column."""
     is_fixed = pa.types.is_fixed_size_binary(column.type)
-
-    def convert(raw: bytes) -> str:
-        with suppress(ValueError):
-            text = (raw.rstrip(b"\0") if is_fixed else raw).decode()
-            if not _CONTROL.search(text):
-                return text
-        return str(uuid.UUID(bytes=raw)) if is_fixed and len(raw) == 16 else b64encode(raw).decode()
-
-    return each(column, convert) if is_fixed or pa.types.is_binary(column.type) else column
+    return each(column, lambda raw: kept_text(raw, is_fixed)) if is_fixed or pa.types.is_binary(column.type) else column
 
 
 def shortened(ids: pa.Array) -> pa.Array:
@@ -105,16 +116,6 @@ def shortened(ids: pa.Array) -> pa.Array:
     if not is_long.true_count:
         return ids
     return pc.if_else(is_long, each(ids, lambda value: sha256(value.encode()).hexdigest()), ids)
-
-
-def refuse_rewritten_numbers(name: str, text: pa.Array, faults: Faults, whole_too: bool = True) -> None:
-    """1.00002E+19 would merge different ids, and 7.0 would be another campaign than 7."""
-    _, data = layout_of(text)
-    if ((data == ord(".")) | (data == ord(",")) | (data == ord("+"))).any():
-        pattern = rf"^({ROUNDED}|\d+\.0)$" if whole_too else f"^({ROUNDED})$"
-        faults.add(
-            mask_of(pc.match_substring_regex(text, pattern)), lambda row: f"{name} {shown(text[row])} {REWRITTEN}"
-        )
 
 
 def each(column: pa.Array, convert: Callable[[Any], str | None]) -> pa.Array:
@@ -133,26 +134,30 @@ def address(value: int | bytes | str) -> str:
     return str(getattr(address, "ipv4_mapped", None) or address)
 
 
-def _bytes_as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
-    """Stores keep text, addresses, UUIDs and hashes alike as bytes, so each value is judged by itself."""
-    is_fixed = pa.types.is_fixed_size_binary(column.type)
+def numbered_address(digits: str) -> str:
+    return address(int(digits)) if len(digits) < 40 and _FIRST_ADDRESS <= int(digits) < 2**128 else digits
 
-    def convert(raw: bytes) -> str | None:
-        with suppress(ValueError):
-            text = (raw.rstrip(b"\0") if is_fixed else raw).decode()
-            if name == "ip" and len(raw) in (4, 16):
-                return address(text.strip())
-            if not is_fixed or (text and text.isprintable()):
-                return text
+
+def field_text(name: str, raw: bytes, is_fixed: bool) -> str | None:
+    """Stores keep text, addresses, UUIDs and hashes alike as bytes. None for a name that is not text."""
+    with suppress(ValueError):
+        text = (raw.rstrip(b"\0") if is_fixed else raw).decode()
         if name == "ip" and len(raw) in (4, 16):
-            return address(raw)
-        if is_fixed and len(raw) == 16:
-            return str(uuid.UUID(bytes=raw))
-        if name in ("advertiser", "campaign"):
-            return None
-        return raw.hex() if name in ("id", "user") else raw.rstrip(b"\0").decode(errors="replace")
+            return address(text.strip())
+        if not is_fixed or (text and text.isprintable()):
+            return text
+    if name == "ip" and len(raw) in (4, 16):
+        return address(raw)
+    if is_fixed and len(raw) == 16:
+        return str(uuid.UUID(bytes=raw))
+    if name in ("advertiser", "campaign"):
+        return None
+    return raw.hex() if name in ("id", "user") else raw.rstrip(b"\0").decode(errors="replace")
 
-    text = each(column, convert)
-    unread = mask_of(column.is_valid()) & mask_of(text.is_null())
-    faults.add(unread, lambda row: f"{name} {shown(column[row].as_py())} is not UTF-8 text")
-    return text
+
+def kept_text(raw: bytes, is_fixed: bool) -> str:
+    """Outside an event's own fields. Hive and ClickHouse may store text as bytes, and sums and views need text."""
+    with suppress(ValueError):
+        if not _CONTROL.search(text := (raw.rstrip(b"\0") if is_fixed else raw).decode()):
+            return text
+    return str(uuid.UUID(bytes=raw)) if is_fixed and len(raw) == 16 else b64encode(raw).decode()

@@ -123,7 +123,7 @@ def noted(reading: Reading, may_count: bool, stored: Values) -> Values | None:
     for what in sorted(before.keys() & reading.ways.keys()):
         if before[what] != reading.ways[what]:
             raise Conflict(
-                f"a file with this first row was imported with {what} {before[what]}, and now has "
+                f"a file with rows of this one was imported with {what} {before[what]}, and now has "
                 f"{reading.ways[what]}. An id counts again at another time, and imported events can't be corrected. "
                 "Repeat the first import's flags, or pass --count-again if the rows should count at both times"
             )

@@ -134,7 +134,7 @@ class Reading(Struct, frozen=True, forbid_unknown_fields=True):
 
     partition: int
     file: Digest
-    """Of its first row."""
+    """Of its first row, or of the row with its least id."""
     ways: Annotated[dict[_Short, _Short], Meta(max_length=4)]
     """Its time flags, and the time that they give one row."""
     first: Time

@@ -1,0 +1,68 @@
+"""Whatever is compared as text is refused if a program on the way has respelled it, in every format alike."""
+
+import csv
+import io
+import json
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.messages import to_events
+
+EVENT = {"id": "e", "type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
+COMPARED = "id", "advertiser", "campaign", "user", "ip", "publisher", "server"
+RESPELLED = ["1.23457E+18", "1,23457E+18", "4711.0", "4711.00", "4711,00", "4,711", "4.711", "4,711.00", "1.234.567"]
+SOUND = ["4711", "1.5", "192.168.100.200", "1234567890.1500000000", "1e5", "v2.0"]
+
+
+@pytest.fixture
+def write(read):
+    def run(kind, rows, *flags):
+        """The events, and the reasons for rejecting the other rows."""
+        rows = [EVENT | {"id": f"e{at}"} | row for at, row in enumerate(rows)]
+        if kind == "csv":
+            csv.writer(text := io.StringIO()).writerows([rows[0], *(row.values() for row in rows)])
+            content = text.getvalue()
+        elif kind == "parquet":
+            pq.write_table(pa.Table.from_pylist(rows), stream := io.BytesIO())
+            content = stream.getvalue()
+        else:
+            content = "".join(json.dumps(row) + "\n" for row in rows)
+        result = read(content, *flags, *["--tz=UTC"] * (kind == "mapped"), name="events")
+        return result.events, [*result.rejects.values()]
+
+    return run
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet", "mapped", "json"])
+@pytest.mark.parametrize("field", COMPARED)
+def test_a_respelled_number_is_no_name(write, kind, field):
+    """JSON without flags is what the API takes, so there only a number that has lost digits is refused."""
+    rows, refused = [{field: text} for text in (*RESPELLED, *SOUND)], 2 if kind == "json" else len(RESPELLED)
+    events, reasons = write(kind, rows)
+    assert [each[field] for each in events] == [*RESPELLED[refused:], *SOUND]
+    assert len(reasons) == refused and all("pass --verbatim" in reason for reason in reasons)
+    assert [each[field] for each in write(kind, rows, "--verbatim")[0]] == [*RESPELLED, *SOUND]
+
+
+@pytest.mark.parametrize("null", ["\\N", "NULL", "NA", "-"])
+def test_a_tables_null_is_not_taken_for_one_user(write, null):
+    rows = [{"user": null}, {"user": "u"}]
+    assert f"pass --null '{null}'" in write("csv", rows)[1][0]
+    assert [each.get("user") for each in write("csv", rows, f"--null={null}")[0]] == [None, "u"]
+    assert write("parquet", rows)[1] == write("csv", [{"server": null}])[1] == []
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet", "mapped", "json"])
+@pytest.mark.parametrize("name", ["UserAgent", "userAgent", "useragent"])
+def test_a_user_agent_is_found_without_a_space(write, kind, name):
+    (event,), _ = write(kind, [{name: "Bot"}])
+    assert event["user_agent"] == "Bot" and name not in event
+
+
+def test_bad_bytes_in_one_message_reject_no_other():
+    sound = json.dumps(EVENT | {"campaign": "c\ufffd"}, ensure_ascii=False).encode()
+    events = to_events([sound, sound.replace("\ufffd".encode(), b"\xff")], Mapping())
+    assert (events.lines.tolist(), [each.line for each in events.rejects]) == ([0], [1])
