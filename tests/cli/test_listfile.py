@@ -37,6 +37,8 @@ def read(tmp_path, name, text):
         ("user_agents.csv", f"{AGENT}\n", [AGENT]),
         ("user_agents.txt", f"{AGENT}  # new\nbot;\na ; b", [AGENT, "bot;", "a ; b"]),
         ("ips.txt", '10.0.0.0/8 ; SBL1\n::1#me\n"10.0.0.1"', ["10.0.0.0/8", "::1", "10.0.0.1"]),
+        ("users.txt", '="4711.0"\n1.5\n', ["4711.0", "1.5"]),
+        ("ips.txt", "3405803785\n", ["203.0.113.9"]),
         ("ips.csv", "IP address,seen\n10.0.0.1,5\n", ["10.0.0.1"]),
     ],
 )
@@ -58,6 +60,8 @@ def test_a_list_is_read_as_it_was_meant(tmp_path, name, text, values):
         ("publishers.csv", "publisher,publisher id\na,1", "several columns could be"),
         ("user_agents.csv", "FarmBot,click farm", "several columns"),
         ("users.csv", "1.23457E+17", "rounded"),
+        ("publishers.csv", "publisher,reason\n4711.0,farm\n,unknown\n", "4711.0, a number that a spreadsheet"),
+        ("servers.csv", "server;why\n4.711,00;farm\n", "respelled"),
     ],
 )
 def test_a_line_that_could_be_read_in_two_ways_is_refused(tmp_path, name, text, cause):

@@ -26,6 +26,7 @@ EXACT_DIGITS = 21
 """No amount has more places: a price has 12, and a sum 9."""
 
 _PRICE = re.compile(r"\d{1,15}(\.\d{1,12})?", re.ASCII)
+_MAY_GROUP_THOUSANDS = re.compile(r"-?[1-9]\d{0,2}\.\d{3}", re.ASCII)
 EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
 """Far more digits than a price times a 64-bit count can have, so nothing is rounded before the amount is."""
 
@@ -172,6 +173,11 @@ def check_price(text: str, what: str, kind: str = "a price") -> None:
 
 
 def in_minor_units(text: str, what: str, currency: str, digits: int) -> Decimal:
+    if digits < 3 and _MAY_GROUP_THOUSANDS.fullmatch(text):
+        raise Invalid(
+            f"{what} is {text!r}, but amounts in {currency} have {digits} digits after the point; if its point groups "
+            f"thousands, write {text.replace('.', '')}"
+        )
     if rounded(amount := Decimal(text), digits) != amount:
         raise Invalid(f"{what} is {text!r}, but amounts in {currency} have {digits} digits after the point")
     return amount

@@ -21,7 +21,7 @@ from collections import defaultdict
 from decimal import Decimal
 from typing import Any
 
-from kestrel.cli import batches, options, rates
+from kestrel.cli import batches, options, rates, typed
 from kestrel.cli.output import note, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.types import describe_prices, describe_types
@@ -61,6 +61,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     credit.set_defaults(action=_credit)
     credit.add_argument("advertiser")
     credit.add_argument("amount", nargs="?", help="in the present currency; a negative one is a charge")
+    typed.add_decimal(credit)
     credit.add_argument("--id", help="your name for it, such as a ticket's; the same id is credited only once")
     credit.add_argument("--notice", default="", metavar="TEXT", help="the reason, which the invoice shows")
 
@@ -167,7 +168,9 @@ async def _credit(client: AsyncClient, args: argparse.Namespace) -> int:
     if args.amount is None:
         answer = await client.call("GET", path)
     else:
-        answer = await client.call("POST", path, {"id": args.id, "amount": args.amount, "notice": args.notice})
+        size = args.amount.removeprefix("-")
+        amount = args.amount.removesuffix(size) + typed.money(size, "the amount", args.decimal)
+        answer = await client.call("POST", path, {"id": args.id, "amount": amount, "notice": args.notice})
     if args.json:
         print_json(answer)
     elif args.amount is not None:

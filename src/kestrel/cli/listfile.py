@@ -5,11 +5,13 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from kestrel.cli import typed
 from kestrel.cli.output import note
 from kestrel.cli.tables import JOINED, has_joined_rows
 from kestrel.counting.epoch import LISTS
 from kestrel.counting.lists import ADDRESSES, SUBSTRINGS
 from kestrel.errors import Invalid
+from kestrel.loading.values import numbered_address
 from kestrel.names import clean_name
 from kestrel.serving.render import without_guard
 
@@ -27,7 +29,8 @@ _UNUSUAL = re.compile(r"""^['“=]|["#;,\t]|//|E\+""")
 _DOMAIN_AND_MORE = re.compile(r"[\w-]+(?:\.[\w-]+)+[,:]?\s")
 _COUNTED = re.compile(r"^#\d|[,;\t]\d+(?:[,;\t]|$)")
 """A report's row, whose name may begin with #."""
-_ROUNDED = re.compile(r"\d[.,]\d+E\+\d+")
+_FORMULA = re.compile(r'="+([^"]*)"')
+"""How a spreadsheet is told that a number is text."""
 
 
 def read_list(rule: str, path: Path) -> list[str]:
@@ -42,8 +45,13 @@ def read_list(rule: str, path: Path) -> list[str]:
     lines = [(number, line) for number, line in numbered if line.strip(",;\t ") and not line.startswith("#")]
     values = _column(rule, path, text.split("\n"), lines[:HEADING_LINES])
     values = list(filter(None, _lines(rule, path, lines) if values is None else values))
-    if rounded := next(filter(_ROUNDED.fullmatch, values), None):
-        raise Invalid(f"{path} has {rounded}, a number that a spreadsheet has rounded; format the column as text")
+    if rule != SUBSTRINGS and (numbers := {*typed.rewritten(values)} - {*_FORMULA.findall(text)}):
+        raise Invalid(
+            f"{path} has {min(numbers)}, a number that a spreadsheet has rounded or respelled; format the column as "
+            f'text, or write ="{min(numbers)}" if that is the real name'
+        )
+    if rule == ADDRESSES:
+        values = [numbered_address(value) if value.isascii() and value.isdecimal() else value for value in values]
     if rule != SUBSTRINGS and (odd := [*filter(_DOMAIN_AND_MORE.match, values)]):
         note(f"Warning: {path} has {len(odd):,} like {odd[0][:100]!r}, each read as one name; a comment needs a #.")
     # Kestrel's own CSV guards a name such as -x with an apostrophe, and leaves the name '-x as it is.

@@ -87,6 +87,8 @@ def minute_of(text: str, flag: str, zone: str = "UTC") -> int:
         if not re.fullmatch(r"\d{12,14}|0", text):
             raise Invalid(f"{flag} {text!r} is not a time; give {TIME_HELP}")
         return parse_minute(text, flag)
+    if re.fullmatch(r".{11}\d\d-\d\d", text):
+        raise Invalid(f"{flag} {text!r} may end in minutes or in an offset; write the time as 14:10")
     try:
         moment = datetime.fromisoformat(text)
     except ValueError as error:

@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from kestrel.billing.edits import RatesEdits
-from kestrel.cli import options
+from kestrel.cli import options, typed
 from kestrel.cli.batches import for_each, list_advertisers, note_failures
 from kestrel.cli.output import note, print_json, print_table, say
-from kestrel.cli.ratesfile import BUDGET_COLUMNS, EXAMPLE, Edit, Json, limit_of, read_edits, refuse_lookalikes
+from kestrel.cli.ratesfile import BUDGET_COLUMNS, EXAMPLE, Edit, Json, Notation, budget, read_edits, refuse_lookalikes
 from kestrel.cli.ratesplan import make_plan
 from kestrel.cli.types import describe_prices
 from kestrel.client import AsyncClient
@@ -50,6 +50,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--total-budget", metavar="AMOUNT", help="bill at most this in all; `none` ends it")
     add("--campaign", help="the prices and budgets are for this campaign only")
     add("--from", dest="start", metavar="TIME", help=f"{options.TIME_HELP} (default: the next minute)")
+    typed.add_decimal(parser)
+    add("--time-format", metavar="FORMAT", help="of the dates in a CSV file, such as '%%d.%%m.%%Y'")
     add("--verbatim", action="store_true", help="take names exactly as written, also if they look like others")
     add("--history", action="store_true", help="with --json, print all rates and not only the current ones")
 
@@ -85,22 +87,24 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
 
 def _edits(args: argparse.Namespace) -> list[Edit]:
     terms = {key: getattr(args, key) for key in ("currency", "tz") if getattr(args, key) is not None}
-    prices = {key: getattr(args, key) for key in ("cpm", "cpc") if getattr(args, key) is not None}
+    given = ((key, text) for key in ("cpm", "cpc") if (text := getattr(args, key)) is not None)
+    prices: Json = {key: typed.price(text, f"the {key}", args.decimal) for key, text in given}
     for key, flag in ("each", "--each"), ("of_sum", "--of-sum"):
         for text in getattr(args, key):
             name, _, price = map(str.strip, text.partition("="))
             if not price:
                 raise Invalid(f"{flag} {text!r} should look like {flag} conversion=0.5")
+            price = typed.price(price, f"the {name}.{key}", args.decimal)
             if prices.setdefault("prices", {}).setdefault(name, {}).setdefault(key, price) != price:
                 raise Invalid(f"{flag} names {name} twice; keep one, or run two commands")
     for column, kind in BUDGET_COLUMNS.items():
         if (text := getattr(args, column)) is not None:
-            prices.setdefault("budgets", {})[kind] = limit_of(text)
+            prices.setdefault("budgets", {})[kind] = budget(text, f"the {column.replace('_', ' ')}", args.decimal)
     if args.campaign and not prices:
         raise Invalid("--campaign needs --cpm or --cpc, or a type's --each or --of-sum, or a budget")
     flags: Json = terms | ({"campaigns": {args.campaign: prices}} if args.campaign else prices)
     if args.file:
-        edits = read_edits(args.file, args.advertiser, args.verbatim)
+        edits = read_edits(args.file, args.advertiser, args.verbatim, Notation(args.decimal, args.time_format))
     elif args.advertiser is None:
         raise Invalid("name an advertiser, or pass a --file with many")
     elif args.start and not flags:

@@ -9,18 +9,22 @@ from collections.abc import Collection, Iterable, Iterator
 from datetime import date
 from decimal import Decimal
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
+import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.billing.edits import RatesEdit
-from kestrel.billing.money import PRICES, Rates, check_price
+from kestrel.billing.money import PRICES, Rates
+from kestrel.cli import typed
 from kestrel.cli.documents import read_document
 from kestrel.cli.tables import JOINED, has_joined_rows
 from kestrel.errors import Invalid
 from kestrel.http.tokens import check_name
+from kestrel.loading.amounts import marks_in
 from kestrel.loading.rows import column_key
 from kestrel.names import clean_name
 from kestrel.serving.calendar import zone_named
@@ -38,9 +42,18 @@ _LOOKS_OF = {"currency": r"[A-Za-z]{3}", "tz": r"UTC|[A-Z]\w+/\S+"} | dict.fromk
     (*PRICES, *BUDGET_COLUMNS), r"\W?\d[\d.,]*"
 )
 """What tells a row from a title."""
-_MANGLED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+|\d+[.,]0+")
+_SPLIT = re.compile(r"\d\d?,\d\d|\d,\d{3}(\.\d+)?")
+"""Two cells that may well be one amount, in a row that leaves off its last cell."""
+_SURELY_SPLIT = re.compile(r"\d+,0\d+(\.\d+)?")
 
 Json = dict[str, Any]
+
+
+class Notation(NamedTuple):
+    """How a table writes amounts and dates, as the flags of these names say."""
+
+    decimal: str | None = None
+    time_format: str | None = None
 
 
 class Edit(Struct):
@@ -102,10 +115,14 @@ def limit_of(written: Any) -> Any:
     return None if isinstance(written, str) and written.strip().lower() == "none" else written
 
 
-def read_edits(name: str, advertiser: str | None, verbatim: bool) -> list[Edit]:
+def budget(text: str, what: str, decimal: str | None) -> str | None:
+    return None if limit_of(text) is None else typed.money(text, what, decimal, "`none` or an amount")
+
+
+def read_edits(name: str, advertiser: str | None, verbatim: bool, notation: Notation = Notation()) -> list[Edit]:  # noqa: B008
     """Names are cleaned as `import` cleans those of events, since a price for another spelling would go unused."""
     if name.lower().endswith((".csv", ".tsv")):
-        edits = _read_table(name, advertiser, verbatim)
+        edits = _read_table(name, advertiser, verbatim, notation)
     elif advertiser is not None:
         edits = [_edit(advertiser, read_document(name, EXAMPLE, Decimal), name, verbatim)]
     else:
@@ -182,16 +199,19 @@ def _by_name(members: Json, source: str, verbatim: bool) -> Json:
     return named
 
 
-def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
+def _read_table(name: str, only: str | None, verbatim: bool, notation: Notation) -> list[Edit]:
     """Each row is like the command with those flags. Rows with one advertiser and date make one change."""
     edits: dict[tuple[str, str], Edit] = {}
-    for source, cells in _rows(name):
+    rows = [*_rows(name, notation)]
+    proven = marks_in(pa.array([cells[key].strip() for _, cells in rows for key in cells.keys() & PRICES], pa.string()))
+    for source, cells in rows:
         row = {column: text for column, cell in cells.items() if (text := cell.strip())}
         for column in row.keys() & {"advertiser", "campaign"}:
             row[column] = cells[column] if verbatim else clean_name(without_guard(cells[column]))
-            if not verbatim and _MANGLED_NUMBER.fullmatch(row[column]):
+            if not verbatim and row[column][:1] in "-0123456789" and typed.rewritten([row[column]]):
                 raise Invalid(f"{source}: a spreadsheet may have changed {row[column]!r}; mend it, or pass --verbatim")
-        advertiser, start = row.pop("advertiser", only), row.pop("from", "")
+        advertiser, written = row.pop("advertiser", only), row.pop("from", "")
+        start = written and typed.date(written, f"{source}: from", notation.time_format)
         campaign = row.pop("campaign", None)
         if advertiser is None or only not in (None, advertiser):
             raise Invalid(f"{source} names no advertiser" if only is None else f"{source} is not for {only}")
@@ -201,21 +221,21 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
         values = edit.values
         edit.blank = dict.fromkeys(cells.keys() & {*PRICES} - row.keys(), source) | edit.blank
         for column, text in row.items():
-            is_own, key, value = campaign and column in (*PRICES, *BUDGET_COLUMNS), column, text
+            is_own, key = campaign and column in (*PRICES, *BUDGET_COLUMNS), column
+            value: str | None = text
             if column in PRICES:
-                check_price(text, f"{source}: the {column}")
+                value = typed.price(text, f"{source}: the {column}", notation.decimal, proven)
             target = values.setdefault("campaigns", {}).setdefault(campaign, {}) if is_own else values
             if column in BUDGET_COLUMNS:
-                target, key, value = target.setdefault("budgets", {}), BUDGET_COLUMNS[column], limit_of(text)
-                if value is not None:
-                    check_price(text, f"{source}: the {column}", "`none` or an amount")
+                target, key = target.setdefault("budgets", {}), BUDGET_COLUMNS[column]
+                value = budget(text, f"{source}: the {column}", notation.decimal)
             if target.setdefault(key, value) != value:
                 earlier = target[key] or "none"
                 raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {earlier!r} for the same")
     return list(edits.values())
 
 
-def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
+def _rows(name: str, notation: Notation) -> Iterator[tuple[str, dict[str, str]]]:
     try:
         lines = io.StringIO(Path(name).read_text("utf-8-sig")).readlines()
         skipped, delimiter = _find_header(name, lines)
@@ -234,14 +254,29 @@ def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
             if has_joined_rows(cells, delimiter, len(columns)):
                 raise Invalid(f"{source}: {JOINED}")
             if any(cell.strip() for at, cell in enumerate(cells) if at >= len(columns) or not columns[at]):
-                raise Invalid(f"{source} has a cell without a column; write prices with a point, like 2.50")
+                raise Invalid(f"{source} has a cell without a column; put an amount that has a comma in double quotes")
             row = {column: cell for column, cell in zip(columns, cells, strict=False) if column in COLUMNS}
             if any(map(str.strip, row.values())):
                 if len(cells) < width:
                     raise Invalid(f"{source} has {len(cells)} cells for {width} columns; write the empty ones too")
+                if delimiter == ",":
+                    _refuse_split_amounts(source, columns, cells, lines[skipped + reader.line_num - 1], notation)
                 yield source, row
     except (UnicodeDecodeError, csv.Error) as error:
         raise Invalid(f"{name} can't be read: {error}. Save it as CSV in UTF-8") from None
+
+
+def _refuse_split_amounts(source: str, columns: list[str], cells: list[str], line: str, notation: Notation) -> None:
+    for (column, following), pair in zip(pairwise(columns), map(",".join, pairwise(cells)), strict=False):
+        if column in (*PRICES, *BUDGET_COLUMNS) and pair in line:
+            is_likely = _SPLIT.fullmatch(pair) or (following in _REMARKS and re.fullmatch(r"\d+,[\d.]+", pair))
+            if is_likely and notation.decimal != "point" and not _SURELY_SPLIT.fullmatch(pair):
+                raise Invalid(
+                    f"{source}: {pair} may be one {column}, or two cells; put one amount in double quotes and write "
+                    "the row's empty cells, or pass --decimal point for two"
+                )
+            if _SURELY_SPLIT.fullmatch(pair):
+                raise Invalid(f"{source}: a comma splits {pair}; put it in double quotes, and write the empty cells")
 
 
 def _is_row(cells: list[str], columns: list[str]) -> bool:
