@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from kestrel.cli.main import main
-from kestrel.cli.ratesfile import Edit, read_edits
+from kestrel.cli.ratesfile import Edit, Notation, read_edits
 from kestrel.cli.ratesplan import make_plan
 from kestrel.client import Access, AsyncClient, Client
 from kestrel.errors import Conflict, Expired, Invalid
@@ -107,7 +107,7 @@ many1;{DATES[0]};USD;Asia/Tokyo;;1;
 many1;{DATES[0]};;;spring ;0.10;
 many2;;EUR;;;3;by phone
 """
-    Path("bad.csv").write_text(table + "many3;;EUR;;;0,40;\n")
+    Path("bad.csv").write_text(table + "many3;;EUR;;;$0.40;\n")
     assert "line 8: the cpc is" in fail(cluster.cli("invoice", "rates", "--file", "bad.csv"))
     assert cluster.get("/v1/advertisers/many1/rates").status == 404
     Path("prices.csv").write_text(table)
@@ -227,9 +227,43 @@ def test_a_flag_cannot_give_the_prices_of_a_file_another_currency():
         Edit("a", None, {"currency": "USD", "cpc": "1"}, True, "the file", {"currency": "JPY"}).checked()
 
 
-def read(name, text, advertiser=None, verbatim=False):
+def read(name, text, advertiser=None, verbatim=False, **notation):
     Path(name).write_text(text, "utf-8")
-    return msgspec.to_builtins(make_plan(read_edits(name, advertiser, verbatim), None).edits)
+    return msgspec.to_builtins(make_plan(read_edits(name, advertiser, verbatim, Notation(**notation)), None).edits)
+
+
+def test_a_table_takes_the_amounts_and_dates_that_events_do():
+    def edit(row, **notation):
+        (found,) = read(
+            "a.csv", f"advertiser;currency;tz;from;cpm;cpc;daily_budget\na;EUR;Asia/Tokyo;{row}\n", **notation
+        )
+        return found["from"], found["cpm"], found["cpc"], found["budgets"]["day"]
+
+    meant = "2027-01-31T15:00:00Z", "1.125", "0.40", "5000"
+    assert edit("2027-02-01;1.125;0.40;5000") == edit("1 Feb 2027;1,125;0,40;5 000") == meant
+    assert edit("01.02.2027;1,125;0,40;5.000", decimal="comma", time_format="%d.%m.%Y") == meant
+    assert edit("2027/1/31 15:00 UTC;1.125;0.40;5,000", decimal="point") == meant
+    assert edit("2027-02-01;1.125;0.40;5.000", decimal="point")[3] == "5.00"
+    (two,) = read("a.csv", "advertiser,currency,cpm,cpc\na,JPY,2,50\n", decimal="point")
+    assert (two["cpm"], two["cpc"]) == ("2", "50")
+
+
+def test_no_budget_or_credit_is_taken_for_a_thousandth(cluster, client):
+    succeed(cluster, "invoice", "rates", "grouped", "--currency=EUR", "--cpc=0,40")
+    for words in ["rates", "grouped", "--daily-budget=5.000"], ["credit", "grouped", "5.000", "--id=t"]:
+        assert "may be 5000 or 5.0000; pass --decimal" in fail(cluster.cli("invoice", *words))
+        assert "5000" in succeed(cluster, "invoice", *words, "--decimal=comma")
+    with pytest.raises(Invalid, match="if its point groups thousands, write 5000"):
+        client.call("PATCH", "/v1/advertisers/grouped/rates", {"edits": [{"budgets": {"day": "5.000"}}]})
+    with pytest.raises(Invalid, match="if its point groups thousands, write -5000"):
+        client.call("POST", "/v1/advertisers/grouped/credits", {"id": "u", "amount": "-5.000"})
+
+
+def test_an_export_refuses_an_unknown_advertiser_and_writes_a_repeated_one_once(cluster):
+    click_daily(cluster, "exported")
+    words = "--from", DATES[0], "--to", DATES[1], "--step=day"
+    assert "no advertiser named 'Exported'" in fail(cluster.cli("export", "Exported", *words))
+    assert len(succeed(cluster, "export", "exported", "exported", *words).splitlines()) == 2
 
 
 def test_a_name_from_an_export_loses_the_apostrophe_that_guards_it(cluster):
@@ -260,6 +294,15 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
     [
         ("a.csv", "advertiser,currency,cpc\n", "no rates"),
         ("a.csv", "a,USD,1\n", "no header"),
+        ("a.csv", "advertiser;cpc;daily_budget\na;0.40;5.000\n", "line 2: the daily_budget '5.000' is ambiguous"),
+        ("a.csv", "advertiser;cpm;cpc\na;1.500;0,40\n", "the cpm '1.500' is ambiguous"),
+        ("a.csv", "advertiser,daily_budget,total_budget\na,10,000\n", "line 2: a comma splits 10,000"),
+        ("a.csv", "advertiser,daily_budget,total_budget\na,1,500\n", "1,500 may be one daily_budget"),
+        ("a.csv", "advertiser,currency,cpm,cpc\na,EUR,2,50\n", "2,50 may be one cpm"),
+        ("a.csv", "advertiser,currency,cpc,note\na,EUR,0,4\n", "0,4 may be one cpc"),
+        ("a.csv", "advertiser,currency,cpc,from\na,EUR,1,01/02/2027\n", "line 2: from: .* is ambiguous"),
+        ("a.csv", "advertiser,currency,cpc,from\na,EUR,1,2027-02-01 14-10\n", "minutes or in an offset"),
+        ("a.csv", 'advertiser,currency,campaign,cpc\na,USD,"4,711",1\n', "spreadsheet"),
         ("a.csv", "advertiser,currency,cppc\na,USD,1\n", "cppc"),
         ("a.csv", "advertiser,currency,cpc\na,USD,0,40\n", "line 2 has a cell without a column"),
         ("a.csv", "advertiser,currency,cpc\na,USD,1\na,USD,2\n", "line 3 has cpc '2'"),

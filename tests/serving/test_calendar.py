@@ -60,7 +60,7 @@ def test_unknown_zones_are_refused(name: str) -> None:
     ("start", "end", "step", "cause"),
     [
         (5, 4, "minute", "before"),
-        (0, 10_081, "minute", "at most"),
+        (0, 10_142, "minute", "at most"),
         (0, 1, "week", "unknown"),
         (0, 2**32, "total", "at most"),
     ],
@@ -68,6 +68,10 @@ def test_unknown_zones_are_refused(name: str) -> None:
 def test_bad_ranges_name_their_cause(start: int, end: int, step: str, cause: str) -> None:
     with pytest.raises(Invalid, match=cause):
         edges(start, end, step, zone_named("UTC"))
+
+
+def test_the_last_seven_days_fit_by_the_minute_also_when_the_clocks_go_back() -> None:
+    assert len(lengths("UTC", "minute", "2026-10-20T12:00:00+02:00", "2026-10-27T12:01:00+01:00")) == 10_141
 
 
 def test_the_system_zone_files_play_no_part(tmp_path: Path) -> None:

@@ -63,7 +63,7 @@ def test_days_follow_the_zone_and_csv_holds_the_same_numbers(cluster: Cluster) -
     [
         ({"from": 1}, 422, "whole minute"),
         ({"to": 0}, 422, "before"),
-        ({"from": 0}, 422, "10,080 windows"),
+        ({"from": 0}, 422, "10,141 windows"),
         ({"step": "week"}, 422, "step"),
         ({"tz": "Mars/Olympus"}, 422, "time zone"),
         ({"format": "xml"}, 422, "format"),

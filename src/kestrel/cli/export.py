@@ -187,7 +187,7 @@ async def _export_range(args: argparse.Namespace) -> None:
         return stale
 
     async with AsyncClient(options.access(args)) as client:
-        advertisers = args.advertisers or [*await list_advertisers(client)]
+        advertisers = [*dict.fromkeys(args.advertisers)] or [*await list_advertisers(client)]
         if args.all and args.skip_empty:
             advertisers = await _with_events(client, advertisers, start, end)
         table, stale = await _write(args, {"as_of": datetime, "stale": bool}, fill)

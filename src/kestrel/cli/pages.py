@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from kestrel.client import AsyncClient, Counts
 from kestrel.client.answers import Where
-from kestrel.errors import Conflict, Invalid
+from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.serving import calendar
 from kestrel.serving.table import has_events
 from kestrel.settings import MINUTE_MS
@@ -143,6 +143,10 @@ class Pages:
             where=self._where,
             top=top,
         )
+        if answer.get("known") is False:  # A mistyped name would be exported as exact zeros.
+            raise NotFound(
+                f"no advertiser named {advertiser!r} has rates or counts; give the name exactly as it was sent"
+            )
         shown = self._epochs[answer.get("replayed_through", 0)]
         shown.update(epoch for window in answer["windows"] for epoch in window.get("epochs") or [window["epoch"]])
         for before, after in combinations(sorted(self._epochs), 2):

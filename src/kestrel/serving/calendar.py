@@ -14,6 +14,9 @@ from kestrel.errors import Invalid
 from kestrel.settings import END_OF_TIME
 from kestrel.times import format_minute
 
+MOST_WINDOWS = limits.WINDOWS_IN_ANSWER + 61
+"""Seven local days have an hour more when the clocks go back, and a minute more once their ends are aligned."""
+
 
 @cache
 def zone_names() -> frozenset[str]:
@@ -41,15 +44,13 @@ def estimate(start: int, end: int, step: str) -> int:
         raise Invalid(f"step {step[:64]!r} is unknown; use one of {', '.join(_NEXT_EDGE)}")
     check_range(start, end)
     windows = int((end - start) / _MEAN_MINUTES[step])
-    if windows > limits.WINDOWS_IN_ANSWER + 2 * (step != "minute"):
+    if windows > MOST_WINDOWS + 2 * (step != "minute"):
         raise _too_many()
     return windows
 
 
 def _too_many() -> Invalid:
-    return Invalid(
-        f"an answer holds at most {limits.WINDOWS_IN_ANSWER:,} windows; use a shorter range or a longer step"
-    )
+    return Invalid(f"an answer holds at most {MOST_WINDOWS:,} windows; use a shorter range or a longer step")
 
 
 def edges(start: int, end: int, step: str, zone: ZoneInfo) -> list[int]:
@@ -57,7 +58,7 @@ def edges(start: int, end: int, step: str, zone: ZoneInfo) -> list[int]:
     estimate(start, end, step)
     bounds, next_edge = [start], _NEXT_EDGE[step]
     while bounds[-1] < end:
-        if len(bounds) > limits.WINDOWS_IN_ANSWER:
+        if len(bounds) > MOST_WINDOWS:
             raise _too_many()
         bounds.append(min(end, next_edge(bounds[-1], zone)))
     return bounds
