@@ -8,7 +8,8 @@ import pytest
 
 from kestrel.counting.decode import partition_of
 from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, id_keys
-from kestrel.counting.ids import Ids, Run, _Table, zeros
+from kestrel.counting.id_pages import zeros
+from kestrel.counting.ids import Ids, Run, _Table
 from kestrel.settings import END_OF_TIME, Settings
 from tests.counting.traffic import MINUTE, columns_of, event
 

@@ -9,6 +9,7 @@ from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run, wanted_runs
 from kestrel.archive.scan import END_OF_LOG, ScanPart, Selection
+from kestrel.archive.spills import spill_if_crowded
 from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
@@ -62,7 +63,7 @@ def restore_fold(
     readings = _own_readings(store, fold, files, closed_until, runs, lineage, END_OF_LOG)
     if lineage.share is None:
         _restore_counts(store, fold, files, closed_until, schedule, runs, is_wanted)
-    _remember(fold, readings, is_wanted)
+    _remember(store, fold, readings, is_wanted)
 
 
 def restore_ids(
@@ -76,14 +77,14 @@ def restore_ids(
     is_wanted: Callable[[], bool] = _always,
 ) -> None:
     """Those that the log itself saved, up to a position."""
-    _remember(fold, _own_readings(store, fold, files, closed_until, runs, lineage, through), is_wanted)
+    _remember(store, fold, _own_readings(store, fold, files, closed_until, runs, lineage, through), is_wanted)
 
 
 def skip_over(store: FileStore, fold: Fold, own: Sequence[FileRef], closed_until: int, gap: tuple[int, int]) -> int:
     """Gives a fold the ids, but not the counts, of the positions (after, through]. Returns where their minutes end."""
     parts = (selection := Selection(_recent(fold, closed_until), *gap)).parts(store, own)
     expected = max([sum(part.group.rows for part in parts), *(run.ids for run in fold.ids.runs[:1])])
-    _remember(fold, [_Reading(selection, parts, None, expected)], _always)
+    _remember(store, fold, [_Reading(selection, parts, None, expected)], _always)
     return max((part.group.end for part in parts), default=0)
 
 
@@ -123,7 +124,9 @@ def _inherit_ids(
         remember(fold, loaded.keys, is_wanted)
     rows = sum(part.group.rows for each in readings for part in each.parts)
     expected = rows // (lineage.share[1] if lineage.share else 1)
-    _remember(fold, [each._replace(expected=expected) for each in readings if each.parts], is_wanted, lineage.share)
+    _remember(
+        store, fold, [each._replace(expected=expected) for each in readings if each.parts], is_wanted, lineage.share
+    )
 
 
 def _recent(fold: Fold, closed_until: int) -> Minutes:
@@ -192,7 +195,7 @@ def _count(fold: Fold, selection: Selection, parts: Iterable[ScanPart], schedule
 
 
 def _remember(
-    fold: Fold, readings: Iterable[_Reading], is_wanted: Callable[[], bool], only: Share | None = None
+    store: FileStore, fold: Fold, readings: Iterable[_Reading], is_wanted: Callable[[], bool], only: Share | None = None
 ) -> None:
     """An archived late record is already counted, so its echoes are saved like any other duplicate."""
     for selection, parts, generation, expected in readings:
@@ -204,6 +207,7 @@ def _remember(
             for start in range(0, len(keys), SLICE_ROWS):
                 some = slice(start, start + SLICE_ROWS)
                 fold.ids.restore(keys[some], minute[some], None, generation)
+            spill_if_crowded(store, fold.ids)
 
 
 def adopt_runs(store: FileStore, fold: Fold, runs: Iterable[RunRef]) -> list[RunRef]:

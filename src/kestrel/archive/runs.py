@@ -8,6 +8,7 @@ import logging
 import os
 import weakref
 from collections.abc import Iterable
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,8 @@ from kestrel.archive.frames import CHECKSUM_BYTES, Extent, FrameReader, FrameWri
 from kestrel.archive.packing import pack, unpack
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
-from kestrel.counting.ids import Bytes, Run, zeros
+from kestrel.counting.id_pages import PAGES, Bytes, Contents, zeros
+from kestrel.counting.ids import Integers, Run
 from kestrel.counting.schedule import number_ranges
 from kestrel.errors import KestrelError
 from kestrel.limits import MIB
@@ -69,10 +71,7 @@ def write_run(
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:
         with FrameWriter(path, stays_in_cache=is_large) as file:
-            pages = list(contents.pages)
-            offsets = np.cumsum([0, *(len(page) + CHECKSUM_BYTES for page in pages)], dtype="<i8")
-            for first in range(0, len(pages), _PAGES_AT_ONCE):
-                file.write_all(pages[first : first + _PAGES_AT_ONCE])
+            offsets, ids = write_pages(file, contents)
             pieces = [
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]
@@ -82,15 +81,24 @@ def write_run(
             counts = file.write(pack(table))
             header = _Header(contents.width, file.write(offsets.tobytes()), pieces, counts, epochs, shelf)
             file.finish(msgspec.msgpack.encode(header), MAGIC, SHELF_FORMAT if shelf else FORMAT)
-        extent = contents.ids, contents.start, contents.end
+        extent = ids, contents.start, contents.end
         finish = store.describe if is_large else store.seal
         ref = finish(name, "index", *extent, first=positions[0] + 1, last=positions[1])
-    except OSError:
+    except (OSError, KestrelError):
         path.unlink(missing_ok=True)
         raise
     if is_large:
         trickle(path, TRICKLE_S)
     return RunRef(ref, generations.start, generations.stop)
+
+
+def write_pages(file: FrameWriter, contents: Contents) -> tuple[Integers, int]:
+    """At the file's start. Returns the pages' bounds, and how many ids they hold."""
+    sizes = [0]
+    while pages := list(islice(contents.pages, _PAGES_AT_ONCE)):
+        file.write_all(pages)
+        sizes += (len(page) + CHECKSUM_BYTES for page in pages)
+    return np.cumsum(sizes, dtype="<i8"), (sum(sizes) - PAGES * CHECKSUM_BYTES) // contents.width
 
 
 def wanted_runs(fold: Fold, runs: Iterable[RunRef]) -> list[RunRef]:

@@ -1,12 +1,11 @@
 """Stage 1 of counting: which records are duplicates. `docs/ids.md` describes the design.
 
 Ids arrive in *generations*, each a minute of the log at the default settings. A generation fills tables in memory.
-Later a *run* may take their place: a file, of which only filters stay in memory.
+Later a *run* may take their place: a file, of which only filters stay in memory. If memory is short before then,
+the tables become *spills*, which are runs that only this fold knows.
 """
 
-import contextlib
-import mmap
-from collections.abc import Iterator
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -15,22 +14,29 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
+from kestrel.counting.id_pages import (
+    ENTRY,
+    ENTRY_BYTES,
+    HUGE_PAGE,
+    Bytes,
+    Contents,
+    Sections,
+    contents_in_sections,
+    contents_of,
+    sections_of,
+    zeros,
+)
 from kestrel.counting.text import UINT8, Keys, Mask
 from kestrel.errors import Unavailable
 from kestrel.settings import END_OF_TIME, Settings
 
-PAGES = 2**14
-KEY_BYTES = 12
-"""These two as in `native/id_runs.c`."""
-FILTER_BITS = (14, 12)
-"""For each id of a run. One new id in 500 passes the first filter, and one in 120,000 both. It costs a page's read."""
 YOUNG_GENERATIONS = 6
 """Older runs matter only to the few events that are delayed, and do without their second filter."""
 IDS_FOR_EACH_READ = 2000
 """A run that is read more often than that gets its second filter back."""
 INHERITED = -1
 """The generation of the ids that another log saved. No run of this log holds them."""
-_LINE_BYTES, _ENTRY_BYTES, _SLOT_BYTES = 64, 20, 4
+_SLOT_BYTES = 4
 _LEAST_IDS, _MOST_GROWTH = 256, 2**22
 _FIRST_SHARE = 5
 """A generation begins in a table for this fraction of its ids, until a run frees the last generation's table."""
@@ -38,28 +44,8 @@ _MOVED_SHARE, _MOVED_FOR_EACH_ID, _LEAST_MOVED = 4, 4, 4096
 """A table that is at most a quarter of the next one moves into that, four ids for each that arrives."""
 _PREPARED_FROM_IDS, _PREPARED_AT = 2**15, 7 / 8
 """Once a table of this size is that full, each batch clears a page of the next one. Large batches begin sooner."""
-_ENTRY = np.dtype([("key", np.uint64, 2), ("stamp", np.uint32)])
-_HUGE_PAGE = 2 << 20
 
-Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
-
-
-def zeros(size: int, huge_pages: bool = True) -> Bytes:
-    """A large array takes memory only as it is used, and gives it back to the system at its end.
-
-    Huge pages make random access quicker, but in a virtual machine the first touch of one can take milliseconds.
-    """
-    if size < _HUGE_PAGE // 2:
-        memory = np.zeros(size + _LINE_BYTES, UINT8)
-        return memory[-memory.ctypes.data % _LINE_BYTES :][:size]
-    mapped = mmap.mmap(-1, -(-size // _HUGE_PAGE) * _HUGE_PAGE, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # A kernel without them.
-        if huge_pages:
-            mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE)
-        else:  # Or `huge_pages.py` would copy it.
-            mapped.madvise(mmap.MADV_NOHUGEPAGE)
-    return np.frombuffer(mapped, UINT8, size)
 
 
 class _Table:
@@ -67,16 +53,18 @@ class _Table:
 
     def __init__(self, generation: int, capacity: int) -> None:
         self.capacity, self.size = capacity, (capacity // 12 + 1) * 16
-        self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * _ENTRY_BYTES, huge_pages=False)
+        self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * ENTRY_BYTES, huge_pages=False)
         self._cleared = self._moved = 0
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
         self.is_sealed = False
         """Each of its ids is in a run that has been adopted, or in an earlier one."""
+        self.is_leaving = False
+        """A thread may be spilling it, so it never changes again."""
 
     def clear_some(self) -> None:
         """A first batch touches all the slots' pages, which would hold the loop for 100 ms if they were fresh."""
-        self.slots[self._cleared : self._cleared + _HUGE_PAGE] = 0
-        self._cleared += _HUGE_PAGE
+        self.slots[self._cleared : self._cleared + HUGE_PAGE] = 0
+        self._cleared += HUGE_PAGE
 
     @property
     def is_clear(self) -> bool:
@@ -93,10 +81,10 @@ class _Table:
         return self.count - self._moved
 
     def held_entries(self) -> Bytes:
-        return self.entries[self._moved * _ENTRY_BYTES : self.count * _ENTRY_BYTES]
+        return self.entries[self._moved * ENTRY_BYTES : self.count * ENTRY_BYTES]
 
     def move_to(self, other: "_Table", most: int, window: int) -> None:
-        entries = self.held_entries().view(_ENTRY)[:most]
+        entries = self.held_entries().view(ENTRY)[:most]
         keys, stamps, flags = entries["key"].copy(), entries["stamp"].astype(np.int64), np.zeros(len(entries), UINT8)
         other.count = _native.mark_ids([other.layout()], keys, stamps // 2, stamps % 2 > 0, window, 0, flags)
         other.start, other.end = min(other.start, self.start), max(other.end, self.end)
@@ -109,17 +97,6 @@ class _Table:
 
     def layout(self) -> tuple[Bytes, Bytes, int, int, int]:
         return self.slots, self.entries, self.size, self.capacity, self.count
-
-
-class Contents(NamedTuple):
-    """What a new run holds: the ids of some generations, for the minutes [start, end)."""
-
-    ids: int
-    start: int
-    end: int
-    width: int
-    filters: tuple[Bytes, Bytes]
-    pages: Iterator[memoryview]
 
 
 @dataclass(eq=False)
@@ -140,6 +117,30 @@ class Run:
     @property
     def is_busy(self) -> bool:
         return self.reads * IDS_FOR_EACH_READ > self.ids
+
+
+@dataclass(eq=False)
+class Spill:
+    """Takes the place of tables, until a run of the log takes its own."""
+
+    run: Run
+    sections: Sections | None
+    """The whole entries, if the fold will seal them. A run's pages lack some bits of each key."""
+    is_sealed: bool = False
+
+    @property
+    def generation(self) -> int:
+        return self.run.generations.start
+
+
+class Leaving(NamedTuple):
+    """Tables of one generation that are to be spilled, with ids of the minutes [start, end)."""
+
+    generation: int
+    start: int
+    end: int
+    entries: list[Bytes]
+    tables: list[_Table]
 
 
 class DamagedRun(Unavailable):
@@ -187,8 +188,12 @@ class Ids:
     def __init__(self, settings: Settings) -> None:
         self.runs: list[Run] = []
         """Latest first. Replaced, never changed, so that a `Lookup` can tell whether it is out of date."""
+        self.will_seal = False
+        """Set before the first spill, by an owner that will call `seal`."""
         self.settings, self._window = settings, min(settings.dedup_minutes, END_OF_TIME)
         self._tables: list[_Table] = []
+        self._spills: list[Spill] = []
+        """Their runs are among `runs`."""
         self._spare: list[_Table] = []
         """What the latest run has replaced. Steady traffic uses these again, and so touches no fresh memory."""
         self._awaited: dict[str, tuple[range, int]] = {}
@@ -262,17 +267,17 @@ class Ids:
 
     def _with_room(self, generation: int, records: int) -> _Table:
         last = self._tables[-1] if self._tables and self._tables[-1].generation == generation else None
-        if last and (room := last.capacity - last.count) >= records:
+        if last and not last.is_leaving and (room := last.capacity - last.count) >= records:
             larger = max((table.capacity for table in self._spare), default=0)
             can_leave_first = _MOVED_SHARE * last.capacity < min(larger, self._expected)
             is_due = last.count > _PREPARED_AT * last.capacity or room < records * self._batches_to_prepare(last)
             if last.capacity < _PREPARED_FROM_IDS or not (can_leave_first or is_due):
                 return last
-            (table := self._next_table(generation, self._held(generation) + room, records)).clear_some()
+            (table := self._next_table(generation, self._staying(generation) + room, records)).clear_some()
             if not (can_leave_first and table.is_clear):
                 return last
         else:
-            table = self._next_table(generation, self._held(generation), records)
+            table = self._next_table(generation, self._staying(generation), records)
         self._spare.remove(table)
         table.begin(generation)
         self._tables.append(table)
@@ -281,11 +286,12 @@ class Ids:
     def _batches_to_prepare(self, table: _Table) -> int:
         """About as many as the next table's slots will have pages. Its first batch can clear three itself."""
         capacity = max(self._expected, min(16 * table.capacity, table.capacity + _MOST_GROWTH))
-        return capacity * 4 // 3 * _SLOT_BYTES // _HUGE_PAGE - 3
+        return capacity * 4 // 3 * _SLOT_BYTES // HUGE_PAGE - 3
 
     def _merge_some(self, older: _Table, table: _Table, records: int) -> None:
         """Every id is looked for in every table, and a search of a full one costs more than moving an id once."""
-        if older.generation == table.generation and _MOVED_SHARE * older.count <= table.capacity:
+        is_small = _MOVED_SHARE * older.count <= table.capacity
+        if older.generation == table.generation and is_small and not older.is_leaving:
             most = min(max(_LEAST_MOVED, _MOVED_FOR_EACH_ID * records), table.capacity - table.count - records)
             older.move_to(table, most, self._window)
             if not older.held:
@@ -307,6 +313,9 @@ class Ids:
     def _held(self, generation: int) -> int:
         return sum(table.held for table in self._tables if table.generation == generation)
 
+    def _staying(self, generation: int) -> int:
+        return sum(table.held for table in self._tables if table.generation == generation and not table.is_leaving)
+
     def forget(self, until: int) -> None:
         """Drop the ids of minutes before `until`, and remember none of those from now on."""
         if until <= self._floor:
@@ -319,6 +328,7 @@ class Ids:
         self._floor = min(until, END_OF_TIME)
         self._tables = [table for table in self._tables if table.end > until]
         self.runs = [run for run in self.runs if run.end > until]
+        self._spills = [spill for spill in self._spills if spill.run.end > until]
         self._awaited = {name: (held_by, end) for name, (held_by, end) in self._awaited.items() if end > until}
 
     def await_run(self, name: str, since: int, end: int) -> bool:
@@ -344,34 +354,60 @@ class Ids:
         A table stays for as long as it may hold ids of an earlier run that is still awaited.
         """
         self._awaited.pop(run.path.name, None)
-        for table in self._tables:
-            table.is_sealed |= table.generation in run.generations
-        if replaced := [table for table in self._tables if table.is_sealed and not self._is_needed(table)]:
+        holders: list[_Table | Spill] = [*self._tables, *self._spills]
+        for holder in holders:
+            holder.is_sealed |= holder.generation in run.generations
+        if replaced := [table for table in self._tables if self._is_replaced(table)]:
             self._tables = [table for table in self._tables if table not in replaced]
-            self._spare = [table for table in replaced if table.generation + 1 == self._generation][:2]
+            recent = (table for table in replaced if table.generation + 1 == self._generation)
+            self._spare = [table for table in recent if not table.is_leaving][:2]
             largest = max((table.capacity for table in self._tables), default=0)
             for table in self._spare:
                 if _PREPARED_FROM_IDS <= table.capacity < 2 * largest:  # It has come too late for this generation.
                     table.release_entries()
         runs = [run] if run.end > self._floor else []
+        spilled = [spill.run for spill in self._spills]
         for each in self.runs:
             if each.path == run.path:
                 run.reads = each.reads
-            else:
+            elif each not in spilled:
                 runs.append(each)
-        self.runs = sorted(runs, key=lambda run: -run.end)
         for each in runs:
             if self.is_old(each.generations.stop) and not each.is_busy:
                 each.filters = each.filters[0], zeros(0)
+        self._spills = [spill for spill in self._spills if not self._is_replaced(spill)]
+        self._set_runs([*runs, *(spill.run for spill in self._spills)])
 
-    def _is_needed(self, table: _Table) -> bool:
-        return any(table.generation in generations for generations, _ in self._awaited.values())
+    def _is_replaced(self, holder: _Table | Spill) -> bool:
+        return holder.is_sealed and not any(holder.generation in held_by for held_by, _ in self._awaited.values())
+
+    def _set_runs(self, runs: list[Run]) -> None:
+        self.runs = sorted(runs, key=lambda run: -run.end)
+
+    def begin_spill(self) -> Leaving:
+        """Chooses the generation with the most ids in memory. Its tables still answer, but take no further ids."""
+        generation = max({table.generation for table in self._tables}, key=self._held)
+        tables = [table for table in self._tables if table.generation == generation and table.held]
+        for table in tables:
+            table.is_leaving = True
+        self._spare, self._expected = [], min(self._expected, max(_LEAST_IDS, self._held(generation) * 5 // 4))
+        return Leaving(generation, *self._span(tables), [table.held_entries() for table in tables], tables)
+
+    def finish_spill(self, leaving: Leaving, spills: Sequence[Spill]) -> None:
+        """The spills must hold all its entries. They are dropped if the tables have gone meanwhile."""
+        if not (tables := [table for table in self._tables if table in leaving.tables]):
+            return
+        for spill in spills:
+            spill.is_sealed = all(table.is_sealed for table in tables)
+        self._tables = [table for table in self._tables if table not in tables]
+        self._spills += spills
+        self._set_runs([*self.runs, *(spill.run for spill in spills)])
 
     def inherit(self, run: Run) -> None:
         """Takes a run of another log. It replaces nothing, and nothing replaces it."""
         run.generations = range(INHERITED, run.generations.stop)
         if run.end > self._floor and all(each.path != run.path for each in self.runs):
-            self.runs = sorted([run, *self.runs], key=lambda run: -run.end)
+            self._set_runs([run, *self.runs])
 
     def absorb(self, other: "Ids") -> None:
         """Takes all that the other has inherited. It can't be used afterwards."""
@@ -382,21 +418,31 @@ class Ids:
     def seal(self, since: int, least: int) -> Contents | None:
         """The ids of the generations from `since` on, or None if they are fewer than `least`."""
         tables = [table for table in self._tables if table.generation >= since and table.held]
-        if not tables or sum(table.held for table in tables) < least:
+        spills = [spill for spill in self._spills if spill.generation >= since]
+        ids = sum(table.held for table in tables) + sum(spill.run.ids for spill in spills)
+        if not ids or ids < least:
             return None
-        start, end = max(self._floor, min(table.start for table in tables)), max(table.end for table in tables)
-        width = KEY_BYTES + ((2 * (end - start) - 1).bit_length() + 7) // 8
-        entries = [table.held_entries() for table in tables]
-        sizes = np.zeros(PAGES, np.int64)
-        for each in entries:
-            _native.deal_ids(each, start, width, sizes)
-        size, ends = int(sizes.sum()), sizes.cumsum()
-        first, second = (zeros((size // width * bits // (8 * _LINE_BYTES) + 1) * _LINE_BYTES) for bits in FILTER_BITS)
-        places, pages = ends - sizes, np.empty(size, UINT8)  # In the heap, whose pages the last step has just freed.
-        for each in entries:
-            _native.deal_ids(each, start, width, places, (first, second), pages, size)
-        cuts = map(slice, (ends - sizes).tolist(), ends.tolist())
-        return Contents(size // width, start, end, width, (first, second), map(pages.data.__getitem__, cuts))
+        entries, span = (
+            [table.held_entries() for table in tables],
+            self._span([*tables, *(each.run for each in spills)]),
+        )
+        if not spills:
+            return contents_of(entries, *span)
+        if len(spilled := [spill.sections for spill in spills if spill.sections]) < len(spills):
+            raise ValueError("this fold has spilled ids without the entries that a seal needs")
+        return contents_in_sections([*spilled, *map(sections_of, entries)], ids, *span)
+
+    def _span(self, holders: Sequence[_Table | Run]) -> tuple[int, int]:
+        return max(self._floor, min(each.start for each in holders)), max(each.end for each in holders)
+
+    @property
+    def spillable(self) -> int:
+        """How many ids the next spill would take."""
+        return max(map(self._held, {table.generation for table in self._tables}), default=0)
+
+    @property
+    def table_bytes(self) -> int:
+        return sum(len(table.slots) + table.count * ENTRY_BYTES for table in self._tables + self._spare)
 
     @property
     def remembered(self) -> int:
@@ -404,5 +450,4 @@ class Ids:
 
     @property
     def memory_bytes(self) -> int:
-        tables = sum(len(table.slots) + table.count * _ENTRY_BYTES for table in self._tables + self._spare)
-        return tables + sum(sum(map(len, run.filters)) + run.offsets.nbytes for run in self.runs)
+        return self.table_bytes + sum(sum(map(len, run.filters)) + run.offsets.nbytes for run in self.runs)

@@ -1,4 +1,4 @@
-"""Brings a partition's runs to a node that folds it, so that they can take the place of ids in memory."""
+"""Lets files take the place of a live fold's ids in memory: the partition's runs, and until then its own spills."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from kestrel.archive.runs import discard_run, open_run, wanted_runs
+from kestrel.archive.spills import is_crowded, write_spills
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import KestrelError
@@ -65,3 +66,15 @@ async def keep_up(
         if run := await asyncio.to_thread(open_run, store, ref, fold.ids.runs):
             async with using_ids or contextlib.nullcontext():
                 fold.ids.adopt(run)
+
+
+async def spill_while_crowded(store: FileStore, fold: Fold, using_ids: asyncio.Lock) -> None:
+    """The fold goes on judging events meanwhile. If this raises `OSError`, the ids stay in memory."""
+    while True:
+        async with using_ids:
+            if not is_crowded(fold.ids):
+                return
+            leaving = fold.ids.begin_spill()
+        spills = await asyncio.to_thread(write_spills, store, leaving, fold.ids.will_seal)
+        async with using_ids:
+            fold.ids.finish_spill(leaving, spills)

@@ -16,7 +16,7 @@ from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.rebuild import Rebuild, short_turns
-from kestrel.fastpath.runs import fetch_runs, keep_up
+from kestrel.fastpath.runs import fetch_runs, keep_up, spill_while_crowded
 from kestrel.partition.home import Home
 from kestrel.partition.stripe import StripeShard
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
@@ -33,6 +33,7 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 FOLLOWING_RUNS = "fetching runs of ids"
+SPILLING = "moving ids from memory to the disk"
 RETRY_S = 1.0
 STANDBY_WAIT_S = 5.0
 """New standbys are named just after a failure, when the nodes that are left have a backlog to work off."""
@@ -74,6 +75,7 @@ async def warm_up(node: Node, partition: Shard) -> None:
         if pacing:
             pacing.cancel()
     partition.trouble.clear("warming")
+    spilling = node.spawn(_spill(node, partition, fold))
     try:
         rest, breaks = partial(_pace, partition), Breaks(lambda: node.now().monotonic)
         await rebuild.catch_up(fold, partition.log, rest, lambda: partition.fold_is_awaited, breaks)
@@ -88,10 +90,13 @@ async def warm_up(node: Node, partition: Shard) -> None:
     except Damaged as error:
         node.replication.rejoin(partition, error)
         return
+    finally:
+        if partition.state.folding is not fold:
+            spilling.cancel()
     node.replication.wake(partition)
     if (seconds := node.now().monotonic - began) > NOTED_S:
         logger.info("partition %d: built a fast path with %d ids in %.1f s", partition.number, fold.remembered, seconds)
-    node.spawn(_follow_runs(node, partition, fold))
+    node.spawn(_follow_runs(node, partition, fold)).add_done_callback(lambda _: spilling.cancel())
 
 
 async def _from_archive(node: Node, partition: Shard, rebuild: Rebuild) -> Fold:
@@ -180,6 +185,17 @@ async def _follow_runs(node: Node, partition: Shard, fold: Fold) -> None:
             await keep_up(node.files.fetch, node.files.store, fold, runs, replicas, partition.using_ids)
         await asyncio.sleep(until_tick(RUNS_EVERY_S, node.now().wall_ms / 1000))
     partition.trouble.clear(FOLLOWING_RUNS)
+
+
+async def _spill(node: Node, partition: Shard, fold: Fold) -> None:
+    """Apart from `_follow_runs`, which may take half a minute to fetch one."""
+    try:
+        while True:
+            with partition.trouble.attempt(SPILLING):
+                await spill_while_crowded(node.files.store, fold, partition.using_ids)
+            await asyncio.sleep(until_tick(RUNS_EVERY_S, node.now().wall_ms / 1000))
+    finally:
+        partition.trouble.clear(SPILLING)
 
 
 async def _go_on_without(node: Node, partition: Shard, names: tuple[str, ...]) -> None:

@@ -23,6 +23,7 @@ from kestrel.archive.scan import ScanPart, Selection
 from kestrel.archive.schema import EVENT_FIELDS
 from kestrel.archive.series import Integers, distinct, group_rows, sort_order
 from kestrel.archive.sharing import ARCHIVE_PERIOD, step_edges
+from kestrel.archive.spills import spill_if_crowded
 from kestrel.archive.tally import counted_in, write_blocks
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import DUPLICATE, Counter
@@ -244,6 +245,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         counted_until = [minute + 1 for minute, _, _ in state.fold.counter.changed()]
         state.epoch, state.outdated_until = in_force, max([state.outdated_until, *counted_until])
     waiting, state.waiting, key = state.waiting, {}, (step.after, step.through, bool(earlier))
+    spill_if_crowded(store, state.fold.ids)
     try:
         records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
     except DamagedRun as error:
@@ -321,7 +323,13 @@ def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
         return None
     state.fold.forget(job.closed_until)
     scope = (job.after, job.through), range(job.since, job.until), max(job.closed_until, state.outdated_until)
-    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule)) is None:
+    spill_if_crowded(store, state.fold.ids)
+    try:
+        run = write_run(store, home_of(job.partition), state.fold, *scope, job.schedule)
+    except DamagedRun:
+        forget_partition(store, job.partition)
+        raise
+    if run is None:
         release_freed_memory()  # A busy partition's next step would only fault the same pages in again.
     return run and replace(run, file=replace(run.file, share=job.share))
 
@@ -432,6 +440,7 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     if state and is_repeat and (state.through <= step.through or step.close_until == step.closed_until):
         return state
     fold = Fold(step.settings)
+    fold.ids.will_seal = True
     is_current = step.loaded.basis == (step.refolded, step.lineage.opened) and not step.may_lack_events
     scope = step.files, step.closed_until, step.schedule, step.runs
     restore_fold(store, fold, *scope, lineage=step.lineage, loaded=step.loaded if is_current else NOTHING)

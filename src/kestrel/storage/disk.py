@@ -8,6 +8,8 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
+from kestrel.limits import LOG_RESERVE_BYTES
+
 EXIT_DISK_FAILED = 74
 LOCK_WAIT_S = 2.0
 """A process that was just killed may take a moment to go."""
@@ -30,6 +32,12 @@ def blames_file(error: BaseException | None) -> bool:
 def free_bytes(path: Path) -> int:
     stats = os.statvfs(path)
     return stats.f_bavail * stats.f_frsize
+
+
+def require_room(path: Path, size: int) -> None:
+    """For any file but the log. Space is freed only by writing to the log, so the last of it is the log's."""
+    if free_bytes(path) - size < LOG_RESERVE_BYTES:
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 
 def stop_node(reason: str) -> NoReturn:

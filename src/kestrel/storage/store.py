@@ -147,6 +147,12 @@ class FileStore:
         disk.make_directory(path.parent)
         return name, path
 
+    def new_scratch(self, room: int) -> Path:
+        """The path for a file that its writer deletes as soon as it is open. Raises `OSError` without so much room."""
+        disk.make_directory(self.root)
+        disk.require_room(self.root, room)
+        return self.root / f"scratch-{secrets.token_hex(10)}"
+
     def seal(self, name: str, kind: FileKind, rows: int, start: int, end: int, **fields: Any) -> FileRef:
         """Make a finished file durable, and describe it."""
         path = self.path(name)
