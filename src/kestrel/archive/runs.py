@@ -23,7 +23,7 @@ from kestrel.counting.id_pages import PAGES, Bytes, Contents, zeros
 from kestrel.counting.ids import Integers, Run
 from kestrel.counting.schedule import number_ranges
 from kestrel.errors import KestrelError
-from kestrel.limits import MIB
+from kestrel.limits import FREE_DISK_BYTES, MIB
 from kestrel.settings import END_OF_TIME
 from kestrel.storage import disk
 from kestrel.storage.store import DamagedFile, FileStore
@@ -67,6 +67,7 @@ def write_run(
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
     (name, path), is_large = store.new(partition, RUN_SUFFIX), contents.ids >= TRICKLED_IDS
+    disk.require_room(path.parent, contents.ids * contents.width + FREE_DISK_BYTES)
     table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:

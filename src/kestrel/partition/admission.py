@@ -19,6 +19,8 @@ BACKLOGGED_AT = 0.4
 """Of the most unarchived log. It comes before the half at which everyone's late events are refused.
 
 Only the bytes of events that came on time count towards it, since an import must not cost live events their credit."""
+LEAST_USABLE_BYTES = limits.FREE_DISK_BYTES // 4
+"""So much log can be archived in the room that is left on a full disk."""
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 
@@ -31,8 +33,19 @@ class Pressure(NamedTuple):
     """Archiving is so far behind that credit is cut. Gateways then refuse the advertiser to blame, and spare others."""
 
 
+def disk_owed(unarchived: int, free: int) -> float:
+    """The share of a node's usable disk that archiving its logs may take, before any of their space is freed."""
+    return unarchived / max(LEAST_USABLE_BYTES, free - limits.FREE_DISK_BYTES)
+
+
 def pressure(
-    uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0, late_share: float = 0.0
+    uncommitted: int,
+    unarchived: int,
+    closing_lag_ms: int,
+    node_full: str,
+    ungathered: int = 0,
+    late_share: float = 0.0,
+    disk: float = 0.0,
 ) -> Pressure:
     closing = closing_lag_ms / limits.CLOSING_LAG_MS
     if late_share > 0.5:  # Windows wait behind an import, so refusing live events would close none sooner.
@@ -41,6 +54,7 @@ def pressure(
         (uncommitted / limits.UNCOMMITTED_BYTES, "queue: the replicas are not keeping up"),
         (unarchived / limits.UNARCHIVED_BYTES, "backlog: archiving and amending are not keeping up"),
         (ungathered / UNGATHERED_BYTES, "gathering: the partition is not keeping up with one of its logs"),
+        (disk, "backlog: the leader's disk has room only to archive what it has"),
         (closing, "closing: windows are waiting to become exact"),
         (float(bool(node_full)), node_full),
     )

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.errors import Unavailable
 from kestrel.fastpath.state import Bounds
@@ -33,9 +34,12 @@ from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Expire, Missing
 from kestrel.timeline.timeline import Timeline
+from kestrel.workers.scales import LEAST_SCALE
 
 DUTY = "slow path"
 LOOK_EVERY_S = 0.1
+FULL_STEPS_FROM_BYTES = 2048 * limits.MIB
+"""With less free on the disk, steps are smaller in proportion."""
 LONGEST_HOLD_MS = 7 * 86_400_000
 EXPIRY_SPEED = 10
 """The retention floor rises at most this many times as fast as time passes, so clocks that jump delete little."""
@@ -58,7 +62,16 @@ async def step(node: Host, partition: Home, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
     with node.workers.scales.attempt("step", partition.number) as scale:
         async with partition.stepping:
-            return await _steps(node, partition, LocalArchiver(node, partition, patience), scale)
+            own = LocalArchiver(node, partition, patience)
+            return await _steps(node, partition, own, min(scale, _scale_for_disks(node, partition)))
+
+
+def _scale_for_disks(node: Host, partition: Home) -> float:
+    """A step's files are written before its log is freed, and each partition may have several steps under way."""
+    free, leader = node.wal.free_bytes, partition.replica.leader
+    if leader and leader.followers_full:
+        free = min(free, limits.FREE_DISK_BYTES // 2)
+    return max(LEAST_SCALE, free / FULL_STEPS_FROM_BYTES)
 
 
 async def _steps(node: Host, partition: Home, own: Archiver, scale: float) -> bool:

@@ -9,6 +9,7 @@ from kestrel.log.timing import Now
 from kestrel.net.rpc import Network
 from kestrel.partition.home import Home
 from kestrel.partition.replication import Replication
+from kestrel.storage.wal import Wal
 from kestrel.workers.pool import Workers
 
 
@@ -18,6 +19,7 @@ class Host(Protocol):
     network: Network
     leaders: Leaders
     replication: Replication
+    wal: Wal
     workers: Workers
     files: Files
 

@@ -11,7 +11,7 @@ from typing import BinaryIO, TypeVar
 from msgspec.structs import replace
 
 from kestrel.errors import NotFound, Unavailable
-from kestrel.limits import MIB
+from kestrel.limits import FREE_DISK_BYTES, MIB
 from kestrel.python import Threads
 from kestrel.storage import deleting, disk
 from kestrel.storage.direct import read_direct, write_direct
@@ -114,6 +114,7 @@ class Copies:
         """The copy appears only once it is whole, verified and durable. Raises `DamagedFile` if the chunks are not."""
         partial, digest = self.store.path(ref.name + PARTIAL), Checksum()
         file: BinaryIO | None = None
+        spare = FREE_DISK_BYTES if ref.name.endswith(RUN_SUFFIX) else 0  # A fold can do without a run.
 
         def add(chunk: memoryview, start: int, is_last: bool) -> None:
             """It also begins and ends the file, since waking a thread costs about as much as a MiB does."""
@@ -121,6 +122,7 @@ class Copies:
             if file is None:
                 disk.make_directory(partial.parent)
                 file = partial.open("wb", buffering=0)
+            disk.require_room(partial.parent, ref.size - start + spare)
             digest.update(chunk)
             if is_last and digest.digest() != ref.checksum:
                 raise DamagedFile(ref.name)
@@ -177,6 +179,7 @@ class Copies:
             if Checksum(data := contents[ref.name]).digest() != ref.checksum:
                 raise DamagedFile(ref.name)
             disk.make_directory((partial := self.store.path(ref.name + _SENT)).parent)
+            disk.require_room(partial.parent, ref.size)
             try:
                 with partial.open("wb") as file:
                     file.write(data)

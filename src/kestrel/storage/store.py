@@ -145,6 +145,7 @@ class FileStore:
         name = new_name(partition, suffix)
         path = self.path(name)
         disk.make_directory(path.parent)
+        disk.require_room(path.parent, 0)
         return name, path
 
     def new_scratch(self, room: int) -> Path:

@@ -25,6 +25,7 @@ _FIELDS = struct.Struct("<4sBB?xIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 _MARK = struct.Struct("<4sBxxxQQ")
+_BLOCK_BYTES = 4096
 _NO_END = 2**63
 _FILE_NAME = re.compile(r"(\d{12})-([0-9a-f]{16})\.wal", re.ASCII)
 
@@ -52,6 +53,8 @@ class Segment(Struct, eq=False, gc=False):
     """This process writes it past the page cache. Readers must bypass the cache too, or they could fill it wrongly."""
     live_bytes: int = 0
     """The size of the entries that some log still holds, apart from remnants."""
+    thinned_bytes: int = 0
+    """How much of it no log held when it was last thinned."""
 
     @classmethod
     def new(cls, number: int, direct: bool = False) -> "Segment":
@@ -168,6 +171,16 @@ class Frame(NamedTuple):
         return HEADER_BYTES + len(self.body)
 
 
+class Scanned(NamedTuple):
+    """Each by its offset in the file."""
+
+    frames: dict[int, Frame]
+    thinned: dict[int, Frame]
+    """Entries whose bodies may have been given up. If their log still needs them, that is damage."""
+    holes: list[int]
+    """Where something else begins."""
+
+
 def pack_header(
     segment: Segment,
     kind: Kind,
@@ -185,18 +198,53 @@ def pack_header(
 
 def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
     """The frame at the start of `data`, which was read at `offset`, if it is whole and intact."""
+    frame, is_intact = _unpack(data, salt, offset)
+    return frame if is_intact else None
+
+
+def _unpack(data: memoryview, salt: int, offset: int) -> tuple[Frame | None, bool]:
+    """The frame if it is whole and its header intact, and whether its body is intact too."""
     if len(data) < HEADER_BYTES:
-        return None
+        return None, False
     if _CHECKSUM.unpack_from(data, _FIELDS.size)[0] != xxh3_64_intdigest(data[: _FIELDS.size], salt ^ offset):
-        return None
+        return None, False
     fields = _FIELDS.unpack_from(data)
     _, version, kind, carried, partition, length, durable, run, position, count, time, checksum = fields
     if version != VERSION:
         raise UnknownFormat(f"log format {version} is unknown to this release; upgrade the node")
     body = data[HEADER_BYTES : HEADER_BYTES + length]
-    if len(body) != length or xxh3_64_intdigest(body) != checksum:
-        return None
-    return Frame(kind, partition, durable, run, position, count, time, body, carried)
+    if len(body) != length:
+        return None, False
+    frame = Frame(kind, partition, durable, run, position, count, time, body, carried)
+    return frame, xxh3_64_intdigest(body) == checksum
+
+
+def thinned_range(offset: int, size: int) -> range:
+    """The bytes that thinning takes from a frame: the whole blocks within its body."""
+    return range(
+        -(-(offset + HEADER_BYTES) // _BLOCK_BYTES) * _BLOCK_BYTES, (offset + size) // _BLOCK_BYTES * _BLOCK_BYTES
+    )
+
+
+def scan(data: bytes, salt: int) -> Scanned:
+    """A whole file."""
+    found, view, offset, expected = Scanned({}, {}, []), memoryview(data), 0, 0
+    while 0 <= offset < len(data):
+        frame, is_intact = _unpack(view[offset:], salt, offset)
+        if frame and (is_intact or _may_be_thinned(data, offset, frame)):
+            (found.frames if is_intact else found.thinned)[offset] = frame
+            offset = expected = offset + frame.size
+        else:
+            if offset == expected:
+                found.holes.append(offset)
+            offset = data.find(MAGIC, offset + 1)
+    return found
+
+
+def _may_be_thinned(data: bytes, offset: int, frame: Frame) -> bool:
+    """After a power cut, only some of its blocks may be gone."""
+    blocks, zeros = thinned_range(offset, frame.size)[::_BLOCK_BYTES], bytes(_BLOCK_BYTES)
+    return frame.kind == Kind.EVENTS and any(data.startswith(zeros, block) for block in blocks)
 
 
 def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:

@@ -48,7 +48,9 @@ def recover(directory: Path) -> Recovered:
     for segment in segments:
         path = directory / segment.name
         data = _read(path, from_disk=segment is segments[-1])
-        frames, holes = _scan(data, segment.salt)
+        frames, thinned, holes = format.scan(data, segment.salt)
+        if segment is segments[-1]:  # It was never thinned, and a torn write can leave zeros too.
+            thinned, holes = {}, [*holes, *thinned]
         segment.size = len(data)
         if segment is segments[-1] and segment.number >= mark.number:
             marked = mark.offset if segment.number == mark.number else 0
@@ -57,7 +59,7 @@ def recover(directory: Path) -> Recovered:
                 segment.size = torn
                 os.truncate(path, torn)
                 disk.sync_path(path)
-        findings.add(segment, frames, holes)
+        findings.add(segment, frames, thinned, holes)
     disk.sync_path(directory)
 
     end = (segments[-1].number, segments[-1].size) if segments else (0, 0)
@@ -85,7 +87,7 @@ def last_positions_in(path: Path) -> dict[int, int]:
         for segment in _list(path.parent):
             if lost and segment.number <= lost.number:
                 continue
-            for frame in _scan(_read(path.parent / segment.name), segment.salt)[0].values():
+            for frame in format.scan(_read(path.parent / segment.name), segment.salt).frames.values():
                 before = frame.position - 1
                 if frame.kind == Kind.HEAD:
                     heads[frame.partition] = msgspec.msgpack.decode(frame.body, type=Head)
@@ -116,21 +118,6 @@ def _read(path: Path, from_disk: bool = False) -> bytes:
         raise UnreadableLog(path, error) from error
 
 
-def _scan(data: bytes, salt: int) -> tuple[dict[int, Frame], list[int]]:
-    """The intact frames by offset, and the offsets at which something else begins."""
-    frames, holes = {}, []
-    view, offset, expected = memoryview(data), 0, 0
-    while 0 <= offset < len(data):
-        if frame := format.unpack(view[offset:], salt, offset):
-            frames[offset] = frame
-            offset = expected = offset + frame.size
-        else:
-            if offset == expected:
-                holes.append(offset)
-            offset = data.find(format.MAGIC, offset + 1)
-    return frames, holes
-
-
 class _Findings:
     def __init__(self) -> None:
         self._heads: dict[int, tuple[Place, Head]] = {}
@@ -138,8 +125,13 @@ class _Findings:
         self._manifest = Manifest({}, [])
         self._manifest_number = 0
         self._holes: list[Place] = []
+        self._thinned: dict[Place, tuple[int, int, int]] = {}
+        """Each entry's partition, run and position."""
 
-    def add(self, segment: Segment, frames: dict[int, Frame], holes: list[int]) -> None:
+    def add(self, segment: Segment, frames: dict[int, Frame], thinned: dict[int, Frame], holes: list[int]) -> None:
+        self._thinned |= {
+            (segment.number, at): (each.partition, each.run, each.position) for at, each in thinned.items()
+        }
         self._holes += [(segment.number, hole) for hole in holes if hole < segment.size]
         for offset, frame in frames.items():
             if offset >= segment.size:
@@ -163,8 +155,15 @@ class _Findings:
         if mark.number >= self._manifest_number:
             expected[mark.number] = mark.offset
         short = [(number, sizes.get(number, 0)) for number, size in expected.items() if sizes.get(number, 0) < size]
-        holes = [hole for hole in self._holes if hole[0] in expected or hole[0] >= self._manifest_number]
+        needed = [place for place, entry in self._thinned.items() if self._may_need(*entry)]
+        holes = [hole for hole in self._holes + needed if hole[0] in expected or hole[0] >= self._manifest_number]
         return max(short + holes, default=None)
+
+    def _may_need(self, partition: int, run: int, position: int) -> bool:
+        if partition not in self._heads:
+            return True
+        _, head = self._heads[partition]
+        return position > head.base and (head.damaged or head.run_at(position) == run)
 
     def _end_before(self, damage: Place | None, partition: int) -> int | None:
         """Where the log ended, if a frame that was written after all that is lost says so."""

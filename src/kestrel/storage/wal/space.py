@@ -1,4 +1,4 @@
-"""Watches free disk space, holds some in reserve, and deletes obsolete log files, on a thread of its own."""
+"""Watches free disk space, holds some in reserve, and frees what the log no longer needs, on a thread of its own."""
 
 import contextlib
 import logging
@@ -6,10 +6,13 @@ import os
 import threading
 import time
 from collections import deque
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from kestrel import limits
 from kestrel.storage import deleting, disk
+from kestrel.storage.wal.format import Segment
+from kestrel.storage.wal.thinning import thin
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +37,7 @@ class Space:
         self._directory = directory
         self._ballast = directory / _BALLAST_NAME
         self._obsolete: deque[tuple[float, Path]] = deque()
+        self._to_thin: dict[Segment, Mapping[int, int]] = {}
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)
         self._thread.start()
@@ -45,6 +49,9 @@ class Space:
     def delete(self, path: Path) -> None:
         """For a file that a durable manifest has left out."""
         self._obsolete.append((time.monotonic() + READER_GRACE_S, path))
+
+    def thin(self, segments: Iterable[Segment], bases: Mapping[int, int]) -> None:
+        self._to_thin.update(dict.fromkeys(segments, bases))
 
     def release_ballast(self) -> None:
         with contextlib.suppress(OSError):
@@ -64,8 +71,12 @@ class Space:
                 while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
                     deleting.delete(self._obsolete[0][1])
                     self._obsolete.popleft()
+            if self._to_thin and not closing:
+                segment, bases = self._to_thin.popitem()
+                with contextlib.suppress(OSError):  # It has been deleted, or will be once no log needs it.
+                    thin(self._directory, segment, bases)
             room_s = (self.free_bytes - limits.FREE_DISK_BYTES) / FASTEST_FILL_PER_S
-            pause_s = max(SHORTEST_PAUSE_S, min(LONGEST_PAUSE_S, room_s))
+            pause_s = 0.0 if self._to_thin else max(SHORTEST_PAUSE_S, min(LONGEST_PAUSE_S, room_s))
 
     def _check(self) -> None:
         was_low, self.free_bytes = self.low, disk.free_bytes(self._directory)

@@ -27,6 +27,9 @@ class GroupCommit:
     buffers: list[bytes | memoryview] = field(default_factory=list)
     obsolete: list[Segment] = field(default_factory=list)
     """Files to delete once the batch is durable."""
+    thinned: list[Segment] = field(default_factory=list)
+    bases: dict[int, int] = field(default_factory=dict)
+    """Files to thin then, and the positions of the logs' checkpoints."""
 
 
 class Tail:

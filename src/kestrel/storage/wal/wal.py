@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from kestrel import limits
 from kestrel.errors import Conflict
 from kestrel.limits import MIB
 from kestrel.storage import disk
@@ -23,6 +24,8 @@ FILE_SECONDS = 60.0
 """A file also ends at this age. Only a file that has ended can be deleted, and its raw records must not linger."""
 BUSY_FILE_BYTES, BUSY_FILE_SECONDS = FILE_BYTES, 5.0
 """If a file gets that large that soon, the next bypasses the page cache. See `journal/direct-log.md`."""
+THINNED_SHARE = 1 / 16
+"""On a full disk, a file is thinned whenever that much more of it is no longer needed."""
 
 
 class Wal:
@@ -66,12 +69,24 @@ class Wal:
         if recovered.is_marked:
             for log in self._logs.values():
                 log.mark_synced(log.run, log.last)
+        if self._space.low:  # There may be no room even for the first commit.
+            self._space.thin(self._due_for_thinning(self._segments[:-1]), self._bases())
         self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
 
     @property
     def full(self) -> bool:
         """Whether to refuse events. It turns true while there is still room to archive and trim."""
         return self._space.low or bool((error := self._writer.obstacle) and disk.is_full(error))
+
+    @property
+    def has_room_for_events(self) -> bool:
+        """For a follower, whose leader goes on while another has room. It must always be able to write a checkpoint."""
+        return self.free_bytes - self.unsynced_bytes >= limits.FREE_DISK_BYTES // 2
+
+    @property
+    def unarchived_bytes(self) -> int:
+        """Of all logs. Their archives may need as much again, before any file of the log can be deleted."""
+        return sum(log.unarchived_bytes for log in self._logs.values())
 
     @property
     def obstacle(self) -> str:
@@ -155,6 +170,17 @@ class Wal:
     def _is_read(self, segment: Segment) -> bool:
         return not self.full and any(log.is_read_in(segment) for log in self._logs.values())
 
+    def _bases(self) -> dict[int, int]:
+        return {partition: log.base for partition, log in self._logs.items()}
+
+    def _due_for_thinning(self, segments: list[Segment]) -> list[Segment]:
+        due = [
+            each for each in segments if each.size - each.live_bytes - each.thinned_bytes > THINNED_SHARE * each.size
+        ]
+        for each in due:
+            each.thinned_bytes = each.size - each.live_bytes
+        return due
+
     def _wake_loop(self, batch: GroupCommit, seconds: float) -> None:
         if self._loop:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
@@ -184,6 +210,8 @@ class Wal:
                     log.write_head()
             # It comes last: a torn batch must not stop listing a lost file before the heads have recorded the loss.
             self._tail.add_manifest(Manifest({s.number: s.size for s in self._segments}, list(self._logs)))
+        if self.full:
+            batch.thinned, batch.bases = self._due_for_thinning(self._segments), self._bases()
         segment = batch.segment
         # Small files give their space back sooner.
         file_bytes = min(self._file_bytes, MIB) if self.full else self._file_bytes

@@ -93,6 +93,7 @@ class Writer:
         self._on_synced(batch, time.monotonic() - started)
         for segment in batch.obsolete:
             self._space.delete(self._directory / segment.name)
+        self._space.thin(batch.thinned, batch.bases)
 
     def _retry(self, step: Callable[[], None], may_pass: Callable[[OSError], bool]) -> None:
         """Never for a sync: after one has failed, the kernel may have dropped the data, and the next would succeed."""
