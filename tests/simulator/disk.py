@@ -234,7 +234,7 @@ class Log:
 
 
 class Wal:
-    full, free_bytes, unarchived_bytes, has_room_for_events = False, 1 << 40, 0, True
+    full, free_bytes, unarchived_sizes, has_room_for_events = False, 1 << 40, (), True
 
     def __init__(self, world, process, disk, on_synced):
         self.world, self.process, self.disk, self.on_synced = world, process, disk, on_synced

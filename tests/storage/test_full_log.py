@@ -131,8 +131,13 @@ async def test_other_files_leave_the_last_of_the_disk_to_the_log(tmp_path, monke
 @pytest.mark.parametrize(("late", "most"), [(True, 1 / 3), (False, 1 / 2)])
 def test_a_leader_takes_only_as_much_log_as_its_disk_could_archive(late, most):
     usable, log = 1000 * limits.MIB, 0
-    while pressure(0, 0, 0, "", disk=disk_owed(log, limits.FREE_DISK_BYTES + usable - log)).level < (
+    while pressure(0, 0, 0, "", disk=disk_owed(log, [log], limits.FREE_DISK_BYTES + usable - log)).level < (
         0.5 if late else 1
     ):
         log += limits.MIB
     assert log == pytest.approx(most * usable, rel=0.01)
+
+
+def test_one_partitions_backlog_costs_the_others_nothing():
+    logs, free = [900 * limits.MIB, *[20 * limits.MIB] * 5], limits.FREE_DISK_BYTES + 1000 * limits.MIB
+    assert [disk_owed(own, logs, free) for own in logs[:2]] == [1, 0]

@@ -33,9 +33,14 @@ class Pressure(NamedTuple):
     """Archiving is so far behind that credit is cut. Gateways then refuse the advertiser to blame, and spare others."""
 
 
-def disk_owed(unarchived: int, free: int) -> float:
-    """The share of a node's usable disk that archiving its logs may take, before any of their space is freed."""
-    return unarchived / max(LEAST_USABLE_BYTES, free - limits.FREE_DISK_BYTES)
+def disk_owed(own: int, logs: Collection[int], free: int) -> float:
+    """The share of a node's usable disk that archiving its logs may take, before any of their space is freed.
+
+    The sizes are those of unarchived entries. A log that has far less than the others is not the cause, and owes none.
+    """
+    if 2 * own * len(logs) < (total := sum(logs)):
+        return 0.0
+    return total / max(LEAST_USABLE_BYTES, free - limits.FREE_DISK_BYTES)
 
 
 def pressure(

@@ -84,9 +84,9 @@ class Wal:
         return self.free_bytes - self.unsynced_bytes >= limits.FREE_DISK_BYTES // 2
 
     @property
-    def unarchived_bytes(self) -> int:
-        """Of all logs. Their archives may need as much again, before any file of the log can be deleted."""
-        return sum(log.unarchived_bytes for log in self._logs.values())
+    def unarchived_sizes(self) -> list[int]:
+        """Of the logs that have any entries."""
+        return [log.unarchived_bytes for log in self._logs.values() if log.unarchived_bytes]
 
     @property
     def obstacle(self) -> str:
