@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.epochs import orders
+from kestrel.epochs import last_round, orders
 from kestrel.epochs import staging as replay
 from kestrel.errors import Damaged, KestrelError, Unavailable
 from kestrel.log.messages import Ack, Fitness
@@ -236,13 +236,20 @@ def test_an_epoch_that_no_replica_can_count_does_not_stop_live_counting(activate
     simulate(SEED, story)
 
 
+def unreplayed(timeline):
+    """How many records the replay's next round may have to count."""
+    replay = timeline.replay
+    files = timeline.select("archive", replay.start, replay.governs)
+    return sum(min(file.rows, file.last - replay.counted) for file in files if file.last > replay.counted)
+
+
 @pytest.mark.parametrize("paused", [False, True])
 def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
     held = []
 
     async def starved(process, lane, function):
         if function is count_range and lane == "step":
-            held.append(max(p.timeline.archived - p.timeline.replay.counted for p in process.partitions.values()))
+            held.append(max(unreplayed(p.timeline) for p in process.partitions.values()))
         elif function is count_range:
             await asyncio.sleep(6)
 
@@ -252,7 +259,7 @@ def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
         order(world, epoch)
         timeline = leading(world, scene.number).timeline
         await soon(lambda: timeline.replay and timeline.replay.rounds)
-        with jobs_go_through(starved), patch.object(replay, "HELD_POSITIONS", 5):
+        with jobs_go_through(starved), patch.object(last_round, "HELD_RECORDS", 5):
             sending = asyncio.create_task(Sender(world).run(150))
             await soon(lambda: timeline.archived - timeline.replay.counted > 5 and timeline.replay.gaps(), 100)
             order(world, epoch, activated=True)

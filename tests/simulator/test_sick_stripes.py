@@ -108,7 +108,7 @@ def test_a_leader_whose_plugin_cannot_open_gives_way_at_once():
 
 
 @pytest.mark.parametrize("hangs", [False, True], ids=["fails", "hangs"])
-@pytest.mark.parametrize("worker", ["step", "recount"])
+@pytest.mark.parametrize("worker", ["step", "closing"])
 def test_windows_turn_exact_although_one_node_cannot_do_its_part_and_sound_stripes_keep_their_leaders(worker, hangs):
     async def story(world):
         async def no_folder(process, lane, function):

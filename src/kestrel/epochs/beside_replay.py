@@ -4,6 +4,8 @@ A timeline holds one replay, which may stay staged for days. These windows are f
 one record publishes them all, and a failure before it begins again.
 """
 
+import asyncio
+import contextlib
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from kestrel.changes.emptied import days_at_risk
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.schedule import replay_end
 from kestrel.epochs import host, orders, staging
+from kestrel.epochs.last_round import plan_last_round
 from kestrel.epochs.restating import compare_totals, only_changed
 from kestrel.partition.home import Home
 from kestrel.slowpath.host import Host as SlowPathHost
@@ -67,10 +70,20 @@ class _Recount:
             await self._count("replay")
             await await_deferred(partition)
             async with partition.stepping:
-                if timeline.archived - self._counted <= staging.HELD_POSITIONS and not timeline.deferred:
-                    await self._count("step")
+                if not timeline.deferred and await self._count_last():
                     return await self._publish()
         return True
+
+    async def _count_last(self) -> bool:
+        """Returns False if it would take too long. The next round then counts all those records again."""
+        before = list(self._files), list(self._exempt)
+        if plan := await plan_last_round(self._partition.timeline, self._epoch, self._counted, self._start, self._end):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(plan.seconds):
+                    await self._count(plan.lane)
+                return True
+        self._files, self._exempt = before
+        return False
 
     def _exempting(self) -> Epoch:
         epoch = self._partition.timeline.with_exemptions(self._epoch)

@@ -86,4 +86,4 @@ async def _count(node: Host, request: CountShare) -> ShareCounts:
     if not supports_all([request.epoch]):
         raise Unavailable(f"{node.name} lacks the counting definition of epoch {request.epoch.number}")
     job = request.settings, request.files, request.epoch, *request.scope, request.explain, request.share
-    return await node.workers.run("recount" if request.is_awaited else "replay", count_share, *job)
+    return await node.workers.run("closing" if request.is_awaited else "replay", count_share, *job)

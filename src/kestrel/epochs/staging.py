@@ -16,6 +16,7 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.epochs import orders, shares
 from kestrel.epochs.dispatch import Dispatcher
 from kestrel.epochs.host import Host
+from kestrel.epochs.last_round import plan_last_round
 from kestrel.epochs.retention import is_paused
 from kestrel.epochs.turns import AskTurn, Turns, Unused
 from kestrel.errors import Conflict, JobKilled, Unavailable, Unconfirmed
@@ -48,8 +49,6 @@ AVOID_S = 20.0
 TOUCH_EVERY_S = 20.0
 CATCH_UP_ROUNDS = 5
 QUICK_ROUND_S = 2.0
-HELD_POSITIONS = 8_000_000
-"""The most that closing ever waits for. A replay that can't come this near to the archive's end keeps trying."""
 DUTY = "replay"
 
 
@@ -163,10 +162,7 @@ async def caught_up(node: Host, partition: Home, replay: Replay) -> AsyncIterato
             elif not replay.done:
                 await await_deferred(partition)
                 async with partition.stepping:
-                    near = not replay.gaps() or partition.timeline.archived - replay.counted <= HELD_POSITIONS
-                    if near and not partition.timeline.deferred:
-                        # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
-                        await _Round(node, partition, replay).run(holding_steps=True)
+                    if not partition.timeline.deferred and await _Round(node, partition, replay).run_as_last():
                         yield
                         return
             await _run_round(node, partition, replay)
@@ -226,24 +222,40 @@ class _Round:
         """What the present tasks were planned with, and whether that has been halved since."""
         self._drafts_until = 0.0 if replay.rounds or replay.done else node.now().monotonic + DRAFT_S
 
-    async def run(self, holding_steps: bool = False, despite_pause: bool = False) -> None:
+    async def run(self, despite_pause: bool = False) -> None:
         """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
-        if (self.replay.rounds and self.after == self.through) or not self.replay.gaps():
+        if self._order is None or self._is_needless():
             return
-        timeline = self.partition.timeline
-        if self._order is None or (
-            is_paused(self._order, timeline, self.replay) and not (holding_steps or despite_pause)
-        ):
+        if is_paused(self._order, self.partition.timeline, self.replay) and not despite_pause:
             return
-        extents = await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
-        if holding_steps:
-            with self.node.workers.scales.attempt("replay", self.partition.number) as self._scale:
-                for minutes in list(self._each_task(extents)):
-                    await self._publish(await run_task(self.node, self._task(*minutes), "step"))
-            return
-        most = FIRST_TASKS
+        extents, most = await self._survey(), FIRST_TASKS
         while await self._run_tasks(extents, most):
             most *= 8
+
+    async def run_as_last(self) -> bool:
+        """Closing waits, so it runs on this node and can't be paused. Returns False if it would take too long."""
+        replay, began = self.replay, asyncio.get_running_loop().time()
+        if self._order is None or self._is_needless():
+            return True
+        minutes = replay.start, min(replay.gaps()[-1][1], replay.governs or END_OF_TIME)
+        if not (plan := await plan_last_round(self.partition.timeline, replay.epoch, self.after, *minutes)):
+            return False
+        with self.node.workers.scales.attempt("replay", self.partition.number) as self._scale:
+            for some in list(self._each_task(await self._survey())):
+                try:
+                    async with asyncio.timeout_at(plan.seconds and began + plan.seconds):
+                        staged = await run_task(self.node, self._task(*some), plan.lane)
+                except TimeoutError:
+                    return False
+                await self._publish(staged)
+        return True
+
+    def _is_needless(self) -> bool:
+        return bool(self.replay.rounds and self.after == self.through) or not self.replay.gaps()
+
+    async def _survey(self) -> Extents:
+        timeline = self.partition.timeline
+        return await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
 
     async def _run_tasks(self, extents: Extents, most: int) -> bool:
         """Plans and runs the next tasks. Returns whether the round is to go on."""

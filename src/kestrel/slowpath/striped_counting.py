@@ -7,10 +7,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.archive import packing
 from kestrel.cluster import layouts
 from kestrel.counting.epoch import Epoch, Schedule
@@ -49,6 +51,7 @@ class CountShares(Struct, frozen=True):
     start: int
     end: int
     through: int
+    is_closing: Annotated[bool, levels.Since(8, ignorable=True)] = False
 
 
 class Counted(Struct, frozen=True):
@@ -65,14 +68,14 @@ async def count_closing(node: Host, partition: Home, step: Step, written: Sequen
     """Counts their archives. If one is absent, it takes the sum of the rounds, which counted the same events."""
     timeline, closing = partition.timeline, range(step.closed_until, step.close_until)
     try:
-        return await count_striped(node, timeline, step.schedule, closing, step.through, written)
+        return await count_striped(node, timeline, step.schedule, closing, step.through, written, is_closing=True)
     except Unfetchable as error:
         spread, gathered = timeline.spread, partition.state.striped.current
         in_doubt = gathered.is_missing or not spread.current.is_whole
         in_doubt |= any(stripe.broken for stripe in spread.archiving.stripes)
         if in_doubt or any(name not in timeline.absent for name in error.names):
             raise
-    pieces = await node.workers.run("recount", merge, gathered.whole(), closing.start)
+    pieces = await node.workers.run("closing", merge, gathered.whole(), closing.start)
     return tuple(piece.packed for piece in pieces)
 
 
@@ -83,6 +86,7 @@ async def count_striped(
     minutes: range,
     through: int,
     unpublished: Sequence[FileRef] = (),
+    is_closing: bool = False,
 ) -> tuple[bytes, ...]:
     """The counts of the records that stripes have archived, ended ones too, up to a position. A worker adds them up."""
     start, end = minutes.start, minutes.stop
@@ -103,7 +107,7 @@ async def count_striped(
     async def count(keeper: int | None, shares: list[Share]) -> list[bytes]:
         own = [file for file in files if joins_any_ids or any(overlap(file.share, each) for each in shares)]
         request = CountShares(timeline.settings, own, shares, between(schedule, start, end), start, end, through)
-        reply, more = await ask(keeper, request)
+        reply, more = await ask(keeper, replace(request, is_closing=is_closing))
         if reply.failure:
             raise reply.failure.error()
         return [reply.counts, *more]
@@ -121,7 +125,9 @@ async def _count_for_home(node: Host, parcels: Parcels, request: CountShares) ->
 async def _count(node: Host, request: CountShares) -> tuple[Counted, list[bytes]]:
     """The reply has the first piece."""
     try:
-        first, *more = await node.workers.run("recount", count_shares, request) or [b""]
+        first, *more = await node.workers.run(
+            "closing" if request.is_closing else "recount", count_shares, request
+        ) or [b""]
         return Counted(first), more
     except REPORTED as error:
         return Counted(failure=Failure.of(error)), []

@@ -41,6 +41,7 @@ Lane = Literal[
     "rules",
     "rounds",
     "step",
+    "closing",
     "recount",
     "ids",
     "lists",
@@ -51,7 +52,10 @@ Lane = Literal[
     "books",
     "spend",
 ]
-"""Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
+"""Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them.
+
+A closing waits only for `step` and `closing`. Those take no job whose length new rules decide, as `recount` does.
+"""
 PACES = {"replay": Pace.BUDGETED, "breakdown": Pace.BUDGETED, "audit": Pace.PAUSES, "compact": Pace.SLOWS}
 
 SMALL_STEP_BYTES = 2 << 20
@@ -63,7 +67,7 @@ PIPE_BYTES = 4 << 20
 READ_TURNS, READ_TURNS_EACH = 16, 2
 STOP_EVERY_S = 0.05
 IDLE_EXIT_S = 180.0
-BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "ids", "lists", "compact", "audit"), 10.0
+BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("closing", "recount", "ids", "lists", "compact", "audit"), 10.0
 """Their jobs come in bursts, leave much memory behind, and cache nothing that the next burst needs."""
 KEPT_LANES = ("step", "read", "rules")
 """Live work needs what their processes hold, so those stay even when memory is short."""

@@ -48,6 +48,7 @@ NICENESS = {
     "step": 5,
     "spend": 5,
     "books": 8,
+    "closing": 8,
     "recount": 8,
     "lists": 10,
     "log": 10,
@@ -161,7 +162,7 @@ def _take_lane(lane: str) -> None:
     if lane in IDLE_LANES:
         become_idle()
     volunteer_for_oom_killer(1000 if lane in BACKGROUND_LANES else 500)
-    if lane in ("step", "recount", *BACKGROUND_LANES):
+    if lane in ("step", "closing", "recount", *BACKGROUND_LANES):
         keep_freed_memory()
     pa.set_cpu_count(1)
     pa.set_io_thread_count(1)
