@@ -17,6 +17,7 @@ from tests.simulator.test_hard_times import jobs_go_through, leading, order, soo
 from tests.simulator.test_missed_windows import beside_a_staged_replay
 from tests.simulator.test_named_failures import SEED, Scene
 from tests.simulator.test_stripes import SpreadScene
+from tests.simulator.test_unpublished import move
 
 SLOW_RULE = Rules(custom={custom_rule.NAME: {}})
 SLOW_S = 200
@@ -36,47 +37,61 @@ def one_job_at_a_time(seconds):
     return jobs_go_through(obstacle)
 
 
-async def longest_wait_of_late_events(scene, seconds):
-    """Sends them one after the other, and returns that with their number."""
-    loop, waits = scene.world.loop, []
-    end = loop.time() + seconds
-    while (began := loop.time()) < end:
-        await scene.sender.send([scene.event(f"late {began}", scene.world.start_ms) | {"user_agent": "human"}])
-        waits.append(loop.time() - began)
-    return max(waits), len(waits)
-
-
 def test_stripes_close_a_window_while_a_new_rule_is_tried_on_the_open_ones():
+    trying = asyncio.Event()
+
+    def seconds(lane, function):
+        if function is screen_range and lane != "replay":
+            trying.set()
+            return SLOW_S
+        return 0
+
     async def story(world):
         scene = SpreadScene(world)
-        await scene.spread(2)
-        minute = world.true_ms() // 60_000
+        await scene.spread(1)
+        for log in scene.number, scene.timeline.spread.stripes[0].number:
+            await move(world, log, ["n0", "n1", "n2"])
+        await scene.until((minute := world.true_ms() // 60_000 + 1) * 60_000)
         await scene.sender.send([scene.event(name, world.true_ms()) | {"user_agent": "human"} for name in "abcdefgh"])
-        with one_job_at_a_time(lambda lane, function: SLOW_S * (function is screen_range)):
+        with one_job_at_a_time(seconds):
             order(world, Epoch(2, SLOW_RULE), activated=True)
+            await soon(trying.is_set)
             await soon(lambda: scene.timeline.closed_until > minute, SLOW_S / 2)
             await soon(lambda: scene.timeline.exact_until > minute, 10)
-            assert scene.timeline.pending
 
     simulate(SEED, story)
 
 
 def test_a_slow_rule_gives_up_its_last_round_and_switches_once_late_events_have_ended():
+    held = []
+
     def seconds(lane, function):
-        return (3 if lane == "replay" else SLOW_S) * (function is count_range)
+        if function is count_range and lane != "replay":
+            held.append(lane)
+            return SLOW_S
+        return 3 * (function is count_range)
 
     async def story(world):
-        scene, epoch = Scene(world), Epoch(2, SLOW_RULE)
+        scene, epoch, waits = Scene(world), Epoch(2, SLOW_RULE), []
         await scene.until(scene.closes_at + 5000)
         order(world, epoch)
         timeline = leading(world, scene.number).timeline
         await soon(lambda: timeline.replay and timeline.replay.rounds)
+
+        async def send_late():
+            began = world.loop.time()
+            await scene.sender.send([scene.event(f"late {began}", world.start_ms) | {"user_agent": "human"}])
+            waits.append(world.loop.time() - began)
+
         with one_job_at_a_time(seconds):
             order(world, epoch, activated=True)
-            longest, sent = await longest_wait_of_late_events(scene, 150)
-        assert longest < 20
-        await soon(lambda: not timeline.replay, SLOW_S + 60)
-        assert (await scene.window())[2] == sent and timeline.epoch_of(scene.minute).number == 2
+            while not held:
+                await send_late()
+            for _ in range(10):
+                await send_late()
+        assert max(waits) < 20 and timeline.replay
+        await soon(lambda: not timeline.replay, 60)
+        assert (await scene.window())[2] == len(waits) and timeline.epoch_of(scene.minute).number == 2
 
     simulate(SEED, story)
 

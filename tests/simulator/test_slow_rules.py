@@ -60,6 +60,7 @@ async def under_the_rule(world, stripes):
     await scene.spread(stripes)
     order(world, Epoch(2, Rules(custom={custom_rule.NAME: {}})), activated=True)
     await soon(lambda: scene.timeline.in_force.number == 2, 20)
+    await scene.until((world.true_ms() // MINUTE_MS + 1) * MINUTE_MS)  # So the events' window stays open throughout.
     return scene, [scene.event(str(number), world.true_ms()) | {"user_agent": "human"} for number in range(EVENTS)]
 
 
