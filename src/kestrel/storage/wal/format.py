@@ -53,8 +53,6 @@ class Segment(Struct, eq=False, gc=False):
     """This process writes it past the page cache. Readers must bypass the cache too, or they could fill it wrongly."""
     live_bytes: int = 0
     """The size of the entries that some log still holds, apart from remnants."""
-    thinned_bytes: int = 0
-    """How much of it no log held when it was last thinned."""
 
     @classmethod
     def new(cls, number: int, direct: bool = False) -> "Segment":

@@ -58,6 +58,8 @@ class Wal:
             raise
         self._segments = recovered.segments
         """The finished files."""
+        self._kept: dict[Segment, int] = {}
+        """How many bytes of each were still needed when it was last thinned."""
         self.found_damage = recovered.damaged
         self._tail = Tail(Segment.new(recovered.next_number))
         self._file_began = time.monotonic()
@@ -174,11 +176,9 @@ class Wal:
         return {partition: log.base for partition, log in self._logs.items()}
 
     def _due_for_thinning(self, segments: list[Segment]) -> list[Segment]:
-        due = [
-            each for each in segments if each.size - each.live_bytes - each.thinned_bytes > THINNED_SHARE * each.size
-        ]
-        for each in due:
-            each.thinned_bytes = each.size - each.live_bytes
+        kept = {each: self._kept.get(each, each.size) for each in segments}
+        due = [each for each, size in kept.items() if size - each.live_bytes > THINNED_SHARE * each.size]
+        self._kept = kept | {each: each.live_bytes for each in due}
         return due
 
     def _wake_loop(self, batch: GroupCommit, seconds: float) -> None:
