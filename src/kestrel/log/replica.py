@@ -58,6 +58,7 @@ class _Source:
     due: bool = False
     told: float = NEVER
     synced: int = -1
+    asked: float = NEVER
 
 
 class Replica:
@@ -87,6 +88,10 @@ class Replica:
         """Set by the host."""
         self.saturated = False
         """Set by the host: its machine has no cores to spare."""
+        self.has_room = True
+        """Set by the host. Without room it takes no events that the others can commit alone."""
+        self._leader_committed = NEVER
+        """When it last heard that its leader's commit had moved."""
         self.pacing = Pacing()
         """Fed by the host."""
         self.is_planned = False
@@ -411,18 +416,21 @@ class Replica:
         elif not message.stalled:
             if self.should_fold and self.node not in message.standbys:
                 self.warm = False  # The answer leaves before the fold is dropped, and the leader would rely on it.
+            if message.commit != self._leader_commit:
+                self._leader_committed = now.monotonic
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
             self._leaders_grace_s, self.witness = message.grace_s, None
             self._note_seen(message.seen_synced, now)
             self.watch.adopt_peer_jump(message.clock_warning_ms, now, log.last_time)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
-        before = log.last
+        before, is_needed = log.last, message.sealing or now.monotonic - self._leader_committed > timing.NOT_SAVING
+        takes_events = self.has_room or is_needed
         if message.sealing or not self.fenced:
             if message.snapshot and message.snapshot.base > log.last:
                 log.checkpoint(message.snapshot)
             for entry in message.entries:
-                if entry.position == log.last + 1:
+                if entry.position == log.last + 1 and (takes_events or not entry.events):
                     log.append(entry)
             if message.sealing:
                 log.salvage()
@@ -440,6 +448,9 @@ class Replica:
         source = self._sources.setdefault(sender, _Source())
         if message.round > source.round:
             source.round, source.gap = message.round, message.after > log.last
+            if source.gap and not takes_events:  # It asks again seldom, for a checkpoint that would free its log.
+                source.gap = now.monotonic >= source.asked + timing.STALL
+                source.asked = now.monotonic if source.gap else source.asked
         # New entries are acknowledged by their sync, unless the disk is so slow that the leader would think us dead.
         source.due |= message.urgent or log.last == before or now.monotonic - source.told >= timing.HEARTBEAT
 

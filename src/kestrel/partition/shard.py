@@ -30,7 +30,7 @@ from kestrel.log.messages import Fitness
 from kestrel.log.replica import Replica
 from kestrel.log.route import Route
 from kestrel.log.timing import Now
-from kestrel.partition.admission import Pressure, Terms, pressure
+from kestrel.partition.admission import Pressure, Terms, disk_owed, pressure
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
@@ -175,10 +175,10 @@ class Shard(ABC):
         full, leader = self.node.full, self.replica.leader
         if not full and leader and leader.followers_full:
             full = "disk: the followers have no room"
-        state = self.state
-        return pressure(
-            self.intake.bytes, state.backlog_bytes, state.closing_lag_ms, full, state.ungathered_bytes, state.late_share
-        )
+        state, wal = self.state, self.node.wal
+        disk = disk_owed(self.log.unarchived_bytes, wal.unarchived_sizes, wal.free_bytes)
+        behind = state.backlog_bytes, state.closing_lag_ms
+        return pressure(self.intake.bytes, *behind, full, state.ungathered_bytes, state.late_share, disk)
 
     def submit(self, submission: Submission) -> None:
         if self._early or self._is_about_to_serve():
