@@ -52,3 +52,18 @@ with a reader, a page that comes before there is a leader, and another partition
 
 The test of the early page once failed on a crowded machine: log time had not moved after 120 s. It took any answer for proof that the page's time had been heard, although a busy gateway may
 refuse a new request unread. It now waits for a 200. That cause is inferred, since the answer was not recorded, and twelve more runs all got 200 and passed.
+
+## 0.8.0: `kestrel status` confirmed wrong clocks
+
+A model that wrote none of the code restarted all nodes three hours ahead, while a reader kept stating the right time. One `kestrel status` on a node then turned sixty future minutes exact as zeros.
+Any stated time near the nodes' was consent, and only *refused senders* could speak against it.
+
+- `kestrel status` states no time. It is what people run to learn what is wrong.
+- Any client whose time lies between the log's and ten minutes before the nodes' now speaks against the gap, for an hour. Meanwhile only a current event confirms it.
+  A minute would not do, since a long-lived client states its clock once.
+
+**Cost.** After real downtime, one client with such a slow clock keeps a cluster without events stale for up to an hour. Status says why.
+
+**What remains.** With no other client, any other command on a node still confirms that node's clock. So does an event that shares it.
+
+**Tests.** `tests/node/test_stated_clocks.py`, and `test_status_confirms_no_time` in `tests/node/test_other_clocks.py`.

@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 
 from kestrel.log.logtime import HALTING, LEAP_MS, ClockMonitor, Doubt, Face, Sample, read_clocks
@@ -66,11 +68,11 @@ class Trio:
         monotonic = (self.true - TRUE + self.monotonic[index]) / 1000 - self.asleep
         return Now(monotonic, self.true + self.wall[index], self.asleep, self.trusted[index])
 
-    def run(self, seconds):
+    def run(self, seconds, at_once=False):
         """The doubts that were met."""
         doubts = set()
-        for _ in range(2 * seconds):
-            self.true += 500
+        for _ in range(2 * seconds + at_once):
+            self.true += 500 * (not at_once)
             now, faces = self.now(0), [self.watches[index].face(self.now(index), self.log_time) for index in (1, 2)]
             peers = [(Sample(face.wall_ms, now.monotonic, now.monotonic), face) for face in faces]
             if self.has_client and (senders := self.watches[0].senders) and abs(self.wall[0]) <= LEAP_MS:
@@ -239,8 +241,11 @@ def test_a_store_whose_clocks_are_behind_holds_up_a_leap(way_out):
 def test_other_partitions_senders_hold_up_a_leap_only_while_they_are_heard_of():
     trio = Trio(3 * HOUR)
     trio.run(1)
+    for _ in range(9):
+        trio.watches[0].senders.hear_of_others(TRUE, trio.now(0))
+        assert trio.run(1) == {Doubt.LEAP}
     for _ in range(30):
-        trio.watches[0].senders.hear_of_others(trio.now(0))
+        trio.watches[0].senders.hear_of_others(TRUE, trio.now(0))
         assert trio.run(1) == {Doubt.SENDERS_DIFFER}
     assert trio.run(10) == {Doubt.SENDERS_DIFFER, None}
 
@@ -299,3 +304,43 @@ def test_wrong_clocks_are_not_believed_when_their_senders_have_been_heeded_for_a
     assert doubts == {Doubt.UNCONFIRMED} and trio.true - trio.log_time <= 1000
     trio.wall = [0, 0, 0]
     assert trio.run(1) == {None}
+
+
+AHEAD = 120_000
+
+
+def offer(trio, time_ms):
+    """Whether an event of that time is taken, as a leader decides it."""
+    senders = trio.watches[0].senders
+    senders.ahead_ms = AHEAD
+    if time_ms > trio.log_time:
+        senders.hear(time_ms, trio.now(0))
+    return trio.run(0, at_once=True).isdisjoint(HALTING) and time_ms <= trio.log_time + AHEAD
+
+
+@pytest.mark.parametrize("speed", [1, 1.4, 2, 10])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_crowds_backlog_is_never_refused_whatever_its_pace(seed, speed):
+    """Bug 2021. Each sender sends its oldest events first."""
+    random, trio = Random(seed), Trio(9 * HOUR, has_client=False)
+    trio.run(11)
+    times = sorted(TRUE + random.randrange(20_000) for _ in range(30))
+    for _ in range(150):
+        trio.run(1)
+        times = [time + int(1000 * speed * random.uniform(0.5, 1.5)) for time in times]
+        assert all(offer(trio, time) for time in random.sample(times, len(times)))
+
+
+@pytest.mark.parametrize("is_beside_others", [False, True])
+def test_one_fast_sender_closes_nothing_under_wrong_clocks(is_beside_others):
+    trio = Trio(has_client=False)
+    trio.wall = [3 * DAY] * 3
+    trio.watches = [ClockMonitor(trio.now(index)) for index in range(3)]
+    for second in range(300):
+        trio.run(1)
+        if not is_beside_others:
+            trio.watches[0].senders.hear_of_others(trio.true, trio.now(0))
+        assert not offer(trio, trio.true + HOUR)
+        if is_beside_others or second % 100 == 99:
+            assert offer(trio, trio.true) or second <= 10
+        assert trio.log_time <= trio.true

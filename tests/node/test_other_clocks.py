@@ -57,6 +57,23 @@ def test_clocks_that_no_client_confirms_close_no_future_minute(start_cluster, tm
     assert_recovers(cluster, start, 1)
 
 
+def test_status_confirms_no_time(start_cluster, tmp_path, monkeypatch):
+    """Bug 1022. It runs on a node's machine, and so has the wrong clock too."""
+    cluster, start = start_cluster("--partitions", "1"), this_minute()
+    save(cluster, [event("first")])
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2, env=clock.env)
+    wait_until(lambda: says(cluster, "no client has confirmed"), "the doubt", 120)
+    with monkeypatch.context() as wrong:
+        for name, value in clock.env.items():
+            wrong.setenv(name, value)
+        assert "no client has confirmed" in " ".join(cluster.cli("status").stdout.split())
+    assert_waits(cluster, "no client has confirmed")
+    clock.set(0)
+    assert_recovers(cluster, start, 1)
+
+
 @pytest.mark.parametrize("client", ["a reader", "an early page", "another partition's sender"])
 def test_real_downtime_of_a_quiet_cluster_ends_with_the_first_client(start_cluster, tmp_path, monkeypatch, client):
     with Etcd(tmp_path / "etcd", 1) as etcd:
@@ -117,7 +134,7 @@ def test_clocks_that_another_partitions_senders_contradict_close_no_future_minut
             for _ in range(4):
                 senders.submit(send)
             cluster.restart(0, 1, 2, env=clock.env)
-            assert_waits(cluster, "live events are dated far earlier")
+            assert_waits(cluster, "events are far behind them")
             clock.set(0)
         finally:
             done.set()
@@ -134,7 +151,7 @@ def test_clocks_that_a_stuck_senders_own_contradicts_close_no_future_minute(star
     with Client(cluster.gateways, cluster.admin_token, timeout=120) as client, ThreadPoolExecutor(1) as pool:
         sending = pool.submit(client.send, [event("refused")])
         try:
-            assert_waits(cluster, "senders' clocks")
+            assert_waits(cluster, "clients' clocks")
         finally:
             clock.set(0)
         sending.result()

@@ -5,12 +5,14 @@ example:
 """
 
 import argparse
+import asyncio
+from typing import Any
 
 import msgspec
 
 from kestrel.cli import options
 from kestrel.cli.output import print_json, print_table, say
-from kestrel.client import Client
+from kestrel.client import AsyncClient
 from kestrel.control.status import Problem, Status
 from kestrel.limits import MIB
 from kestrel.words import plural
@@ -25,8 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    with Client(options.access(args)) as client:
-        answer = client.call("GET", "/v1/status", query={"nodes": "all" if args.all_nodes else None})
+    answer = asyncio.run(_ask(args))
     if args.json:
         print_json(answer)
     else:
@@ -35,6 +36,13 @@ def run(args: argparse.Namespace) -> int:
         _print_partitions(status)
         _print_nodes(status)
     return 1 if args.check and answer["state"] != "healthy" else 0
+
+
+async def _ask(args: argparse.Namespace) -> Any:
+    async with AsyncClient(options.access(args)) as client:
+        # People run it on a node to learn why its clock is doubted, so it must not vouch for that clock.
+        client.transport.states_clock = False
+        return await client.call("GET", "/v1/status", query={"nodes": "all" if args.all_nodes else None})
 
 
 def _print_summary(status: Status) -> None:

@@ -299,7 +299,8 @@ def _finish_upgrade(status: Status, gateway: _Gateway, token: str) -> bool:
 
 def _explain_stale_answers(status: Status) -> None:
     """This command has the nodes' clock, so it can't confirm a long pause itself."""
-    words, _, _ = Doubt.UNCONFIRMED.partition("`")  # Status adds the folder to the command that follows.
+    # Status adds the folder to the command that follows.
+    words = Doubt.UNCONFIRMED.partition("`")[0], Doubt.SENDERS_DIFFER
     if doubt := next((problem for problem in status.problems if problem.what.startswith(words)), None):
         say(doubt.what)
 

@@ -98,6 +98,8 @@ class Transport:
         self.haste = Haste()
         self.cluster: str | None = None
         """The id of the only cluster that may take its events."""
+        self.states_clock = True
+        """Whether its requests may confirm the time to a cluster that doubts its own clocks."""
         self._patience = Patience()
         self._failing_since, self._answered_at = math.inf, -math.inf
         self._unavailable: str | None = None
@@ -219,7 +221,7 @@ class Transport:
         limit = asyncio.timeout(request.silence + CONNECT_S)
         self._failing_since = min(self._failing_since, began)
         states_clock = began - self._failing_since > STUCK_S or time.time() - self._answered_at > IDLE_S
-        date = {"Date": formatdate(usegmt=True)} if states_clock else {}
+        date = {"Date": formatdate(usegmt=True)} if states_clock and self.states_clock else {}
         try:
             async with limit:
                 with self._watching(gateway, lambda: None if limit.expired() else limit.reschedule(0)) as watchdog:

@@ -64,7 +64,7 @@ class Front:
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
         self._types = ClusterTypes(node.view, node.network)
         types.install(node, self._types)
-        self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
+        self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.view, node.network)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/livez", _liveness, Access.PUBLIC, probe=lambda: _LIVE)
         api.route("GET", "/healthz", self._health, Access.PUBLIC)

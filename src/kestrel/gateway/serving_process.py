@@ -94,7 +94,7 @@ class ServingProcess:
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
         Receipts(self.view.keyring, self.leaders, first.cluster, lambda: self.view.ancestors).install(api)
-        stated_clocks = StatedClocks(self.leaders)
+        stated_clocks = StatedClocks(self.view, self.network)
         api.note_date = stated_clocks.note_any_client
         self._handover = Handover(end, self._server.adopt)
         self._polls = KnownPolls(self._reads, SocketBatch(self._server))

@@ -28,10 +28,14 @@ HIDDEN_SILENT_S = 10.0
 """The second of those, for times behind a newer one. A crowd's old batches keep such a pace by chance."""
 BAND_MS = 3000
 """An event hides only the earlier ones of its band, so a misdated one can't hide the live ones for long."""
+CROWD_STEP_MS = 10_000
+"""Events that are no further apart than this, or than a quarter of `ahead`, follow each other closely."""
 SENDERS_HEEDED_S = 3600.0
-"""A sender's clock can be wrong too, so senders hold a partition up no longer than this."""
+"""A sender's clock can be wrong too, so senders contradict the nodes' clocks no longer than this."""
 HEARSAY_S = 5.0
 """For how long a report of other partitions' senders counts."""
+HEARSAY_SLACK_MS = 60_000
+"""This partition's events may be so much later than the time that others have shown."""
 _ANSWERED, _SAMPLE = attrgetter("answered"), itemgetter(0)
 
 
@@ -53,9 +57,9 @@ class Doubt(StrEnum):
     )
     LEAP = "clocks: they show a long pause, and events are refused until they have kept to that for a while"
     SENDERS_DIFFER = (
-        "clocks: they show a long pause, but live events are dated far earlier, or senders' clocks say so. Events are "
-        "refused and answers are marked stale. If the nodes' clocks are wrong, set them right; if they are right, "
-        "restart with --trust-clocks"
+        "clocks: they show a long pause, but clients' clocks or events are far behind them. Windows close by the "
+        "events' times, and answers are marked stale. Check the time on the nodes. If it is right, this ends with the "
+        "first current event"
     )
     STORE_DIFFERS = (
         "clocks: they show a long pause, but etcd's are far behind them, so events are refused and answers are "
@@ -63,12 +67,12 @@ class Doubt(StrEnum):
     )
     UNCONFIRMED = (
         "clocks: they show a long pause that no client has confirmed, so windows stay open and answers are marked "
-        "stale. Check the time on the nodes. If it is right, send a current event, or run `kestrel status`"
+        "stale. Check the time on the nodes. If it is right, send a current event, or run `kestrel cluster wait`"
     )
     HOME_DOUBTS = "clocks: the partition doubts a long pause, so its stripes refuse events from after that"
 
 
-HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DIFFER, Doubt.STORE_DIFFERS})
+HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.STORE_DIFFERS})
 """While one of these lasts, log time stands still."""
 
 
@@ -166,7 +170,11 @@ class Listener(Protocol):
 
 
 class Senders:
-    """What clients say of the time after a long gap. Live events keep pace; a backlog's times stand still, or race."""
+    """What clients say of the time after a long gap. Live events keep pace; a backlog's times stand still, or race.
+
+    A crowd's backlog can keep pace by chance. So a pace never halts log time. It keeps the gap from being confirmed,
+    and keeps log time from leaping to an event that lies far beyond all others.
+    """
 
     def __init__(self, now: Now) -> None:
         self._until = now.monotonic + SENDERS_HEEDED_S
@@ -174,9 +182,14 @@ class Senders:
         """The latest time of an event that has reached this partition."""
         self.agreed_ms = 0
         """A time that a client's clock, or the log of another partition, was found to agree with."""
+        self.ahead_ms = 0
+        """Set by the host: how far beyond log time an event is taken."""
         self._paces: dict[int, _Pace] = {}
         """By band of events' times."""
-        self._is_clock_until = self._others_differed_at = self._missed_at = float("-inf")
+        self._clocks: dict[tuple[int, float], tuple[int, float]] = {}
+        """For each pace that counts as a clock, by its beginning: the time that it shows, and until when it counts."""
+        self._followed_ms = self._others_ms = 0
+        self._others_differed_at = self._missed_at = float("-inf")
 
     @staticmethod
     def horizon(now: Now) -> int:
@@ -196,22 +209,46 @@ class Senders:
         pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
         if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
             silent_s = SENDERS_SILENT_S if time_ms > self.newest_ms else HIDDEN_SILENT_S
-            self._is_clock_until = max(self._is_clock_until, now.monotonic + silent_s)
+            _, until = self._clocks.get(beginning := (pace.first_ms, pace.since), (0, 0.0))
+            self._clocks[beginning] = time_ms, max(until, now.monotonic + silent_s)
         self._paces[band] = pace._replace(newest_ms=time_ms) if pace else _Pace(time_ms, time_ms, now.monotonic)
 
-    def contradict(self, claimed: int, now: Now) -> bool:
-        is_clock = now.monotonic <= self._is_clock_until and now.monotonic < self._until
-        return is_clock and not self.confirm(claimed)
+    def _earliest_clock(self, now: Now) -> int:
+        """0 if no events keep pace."""
+        self._clocks = {key: each for key, each in self._clocks.items() if now.monotonic <= each[1]}
+        return min(self._clocks.values())[0] if self._clocks and now.monotonic < self._until else 0
+
+    def contradiction(self, claimed: int, now: Now) -> int:
+        """The time that this partition's live events show, if that is far before `claimed`. Otherwise 0."""
+        shown = 0 if self.confirm(claimed) else self._earliest_clock(now)
+        return shown and max(shown, self._followed_ms)
 
     def confirm(self, claimed: int) -> bool:
         return claimed - self.newest_ms <= LEAP_MS
 
-    def hear_of_others(self, now: Now) -> None:
-        """Another partition's senders contradict the clocks."""
-        self._others_differed_at = now.monotonic
+    def hear_of_others(self, time_ms: int, now: Now) -> None:
+        """Clients elsewhere contradict the clocks, and show that time."""
+        self._others_ms, self._others_differed_at = time_ms, now.monotonic
 
     def others_contradict(self, now: Now) -> bool:
         return now.monotonic - self._others_differed_at <= HEARSAY_S and now.monotonic < self._until
+
+    def follow(self, log_time: int, now: Now) -> int:
+        """How far the events take log time. A sender that keeps its order might otherwise never get to the present."""
+        own, limit = self._earliest_clock(now), self._others_ms + HEARSAY_SLACK_MS
+        oldest = log_time - 1000 * SENDERS_SILENT_S
+        self._paces = {band: each for band, each in self._paces.items() if each.newest_ms >= oldest}
+        heard = sorted(each.newest_ms for each in self._paces.values() if each.newest_ms > log_time)
+        if self.others_contradict(now) and not 0 < own <= limit:
+            own = max([log_time, *(time for time in heard if time <= limit)])
+        # Events that follow each other closely are a crowd's, if they lead more than two steps past the clock.
+        shown, step_ms = max(log_time, own or self.newest_ms), max(self.ahead_ms // 4, CROWD_STEP_MS)
+        reached = max(shown, self._followed_ms)
+        for time in heard:
+            reached = time if reached < time <= reached + step_ms else reached
+        if reached > own + 2 * step_ms:
+            self._followed_ms = reached
+        return max(shown, self._followed_ms - self.ahead_ms // 2)
 
     def miss(self, now: Now) -> None:
         """Some events can't be heard at present, so silence proves nothing."""
@@ -219,6 +256,14 @@ class Senders:
 
     def were_missed(self, now: Now) -> bool:
         return now.monotonic - self._missed_at < PROBATION_S and now.monotonic < self._until
+
+
+def _unconfirmed(senders: Senders, claimed: int, now: Now) -> Doubt | None:
+    if senders.confirm(claimed):
+        return None
+    if senders.contradiction(claimed, now) or senders.others_contradict(now):
+        return Doubt.SENDERS_DIFFER
+    return Doubt.UNCONFIRMED if claimed - senders.agreed_ms > LEAP_MS else None
 
 
 class ClockMonitor:
@@ -279,10 +324,9 @@ class ClockMonitor:
             doubt = self._question(log_time, reading.earliest, faces)
             if self._probation is not None and reading.earliest - log_time > LEAP_MS:
                 self.senders = self.senders or Senders(now)
-                doubt = self._contradiction(self.senders, reading.earliest, now) or doubt
-                if not doubt and reading.earliest - max(self.senders.newest_ms, self.senders.agreed_ms) > LEAP_MS:
-                    # A backlog takes log time along. Its sender might otherwise never get to an event of the present.
-                    return Dating(max(log_time, self.senders.newest_ms), reading.latest, Doubt.UNCONFIRMED)
+                doubt = self._objection(self.senders, reading.earliest, now) or doubt
+                if not doubt and (lacking := _unconfirmed(self.senders, reading.earliest, now)):
+                    return Dating(self.senders.follow(log_time, now), reading.latest, lacking)
         else:
             self._probation = self.senders = self._store_booted_ms = None
         if doubt:
@@ -294,12 +338,10 @@ class ClockMonitor:
             doubt = Doubt.SPLIT
         return Dating(max(log_time, reading.earliest), reading.latest, doubt)
 
-    def _contradiction(self, senders: Senders, claimed: int, now: Now) -> Doubt | None:
+    def _objection(self, senders: Senders, claimed: int, now: Now) -> Doubt | None:
         """One event of the present outweighs all other clocks, so they never keep live events from being saved."""
         if senders.confirm(claimed):
             return None
-        if senders.contradict(claimed, now) or senders.others_contradict(now):
-            return Doubt.SENDERS_DIFFER
         store = self._store_booted_ms
         if store is not None and claimed - store - now.uptime * 1000 > LEAP_MS:
             return Doubt.STORE_DIFFERS

@@ -118,7 +118,7 @@ def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
         outcomes[near] = Outcome.LOST_ARCHIVE if each.frozen else Outcome.REFUSED
         reason = reason if each.frozen else f"lost file: {each}"
     # While log time waits for a client, a refusal would block the very sender that could end the wait.
-    if doubt in (None, Doubt.UNCONFIRMED, Doubt.HOME_DOUBTS):
+    if doubt in (None, Doubt.UNCONFIRMED, Doubt.SENDERS_DIFFER, Doubt.HOME_DOUBTS):
         outcomes[times < oldest] = Outcome.REFUSED if terms.floor_may_fall else Outcome.TOO_OLD
         # An event is only too new if it is so by every clock that might be right.
         outcomes[times > max(time, latest) + settings.ahead_ms] = Outcome.TOO_NEW

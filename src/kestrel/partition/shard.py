@@ -308,8 +308,10 @@ class Shard(ABC):
         if leader and not self._serving and not leader.stalled and self._may_serve():
             self._serve(leader, now)
             self._review_early(now)
-        if (senders := replica.watch.senders) and not self._hears_all_senders():
-            senders.miss(now)
+        if senders := replica.watch.senders:
+            senders.ahead_ms = self.timeline.settings.ahead_ms
+            if not self._hears_all_senders():
+                senders.miss(now)
         if self._checks and leader:
             self._release_checks(leader)
         for waiter, condition in self._conditions.items():
