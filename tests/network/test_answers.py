@@ -90,8 +90,9 @@ def test_a_version_is_the_sum_of_the_partitions_and_rises_with_an_amendment(hist
         for name in ADVERTISERS:
             (own,) = ok(cluster.get("/v1/counts", minute | {"advertiser": name}))["windows"]
             highest[partition_of(name, 3)] = max(highest[partition_of(name, 3)], own["version"])
-        versions.append(ok(cluster.get("/v1/counts", ALL | minute))["windows"][0]["version"])
-        assert versions[-1] == str(sum(highest))
+        (window,) = ok(cluster.get("/v1/counts", ALL | minute))["windows"]
+        versions.append(window["version"])
+        assert (window["version"], window["versions"]) == (str(sum(highest)), highest)
         history.add(1, minute["from"], minute["to"])
     assert int(versions[0]) < int(versions[1])
 

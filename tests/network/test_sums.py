@@ -25,7 +25,9 @@ from kestrel.breakdown.groups import Rows
 from kestrel.breakdown.leader import Plan, tasks_of
 from kestrel.breakdown.messages import Question, Snapshot, Task
 from kestrel.breakdown.scan import scan
+from kestrel.counting.epoch import Epoch
 from kestrel.counting.figures import Tally
+from kestrel.counting.versions import NEWEST
 from kestrel.errors import Invalid
 from kestrel.serving.overall import replica, sums
 from kestrel.serving.overall.messages import FollowTotals, Share
@@ -180,6 +182,16 @@ async def test_more_users_than_a_task_or_the_disk_holds_are_counted_exactly(
     monkeypatch.setattr(limits, "USERS_ON_DISK", 200)
     with pytest.raises(Invalid, match="over 3,200 users together"):
         await count_users(world, tmp_path)
+
+
+async def test_a_placeholder_is_a_user_only_in_minutes_whose_definition_says_so(tmp_path: Path) -> None:
+    """Bug 2002."""
+    partition, users = World(tmp_path), ["u", "null", "undefined", "00000000-0000-0000-0000-000000000000"]
+    partition.timeline.schedule = [(0, Epoch(1, definition=1)), (MIDNIGHT - 20, Epoch(2, definition=NEWEST))]
+    for minute, publisher in (MIDNIGHT - 21, "p0"), (MIDNIGHT - 20, "p1"):
+        partition.send(*(event(f"{minute}-{user}", minute, publisher=publisher, user=user) for user in users))
+    partition.settle()
+    assert (await count_users(partition, tmp_path))[0] == [4, 1, 4]
 
 
 def test_a_pause_of_the_leaders_machine_is_not_taken_for_the_cost_of_an_update(monkeypatch: pytest.MonkeyPatch) -> None:

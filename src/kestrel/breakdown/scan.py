@@ -14,9 +14,11 @@ from kestrel.breakdown.messages import Found, Question, Task
 from kestrel.breakdown.types import NO_ROWS, Listed, TypeSums
 from kestrel.breakdown.users import Pairs
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import pieces_of
+from kestrel.counting.definition import by_epoch, pieces_of
+from kestrel.counting.guarded import built_in_of
 from kestrel.counting.tallies import Kinds
 from kestrel.counting.text import Mask, Text
+from kestrel.counting.versions import version_of
 from kestrel.storage.store import FileStore
 
 _Judged = Iterator[tuple[Columns, list[Text], Kinds, Mask]]
@@ -42,7 +44,9 @@ def scan(store: FileStore, task: Task) -> Found:
     if wanted.cells_of is None:
         return _by_key(task, judged, has_types)
     cells = Cells(question, Rows.unpack(wanted.cells_of))
-    return _users(judged, cells, Pairs(wanted.users)) if wanted.users else _by_cell(task, judged, cells, has_types)
+    return (
+        _users(task, judged, cells, Pairs(wanted.users)) if wanted.users else _by_cell(task, judged, cells, has_types)
+    )
 
 
 def _advertisers_of(question: Question) -> list[str] | None:
@@ -79,7 +83,10 @@ def _by_cell(task: Task, judged: _Judged, cells: Cells, has_types: bool) -> Foun
     return groups.result()
 
 
-def _users(judged: _Judged, cells: Cells, pairs: Pairs) -> Found:
+def _users(task: Task, judged: _Judged, cells: Cells, pairs: Pairs) -> Found:
     for events, fields, kinds, counted in judged:
-        pairs.add(events.text("user"), cells.of(events, fields), events.built_in(counted & (kinds == 0)))
+        own, valid = cells.of(events, fields), events.built_in(counted & (kinds == 0))
+        for epoch, governed in by_epoch(events, task.schedule, valid):
+            for piece, some in by_epoch(events, epoch.pieces(), governed):
+                pairs.add(built_in_of(version_of(piece)).shown(events).text("user"), own, some)
     return Found([0] * KINDS, NO_ROWS, users=tuple(pairs.result()))

@@ -38,6 +38,8 @@ class Window(TypedDict):
     closed: bool
     version: Any
     """An integer, or for the whole network its digits."""
+    versions: NotRequired[list[int]]
+    """For the whole network: each partition's version. The same list always has the same counts."""
     epoch: int
     epochs: NotRequired[list[int]]
     cause: NotRequired[str]

@@ -149,6 +149,7 @@ SCHEMAS: dict[str, Schema] = {
             "through": said(COUNT, "An exact minute equals a recount of the log up to this position."),
             "incomplete": said(FLAG, "An accepted loss of records may have left its counts too low."),
             "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
+            "versions": said(array(COUNT), "With `all`: each partition's version. The same list has the same counts."),
             "other": said(ref("Tally"), "With `top` or `view`: the sum of all that is not listed."),
             "campaigns": said(mapping(ref("Tally")), "Without `view` or `all`."),
             "advertisers": said(mapping(ref("Tally")), "With `all`."),

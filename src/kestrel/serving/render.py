@@ -59,13 +59,15 @@ class Label(Struct, frozen=True, gc=False, cache_hash=True):
     through: int | None = None
     epochs: tuple[int, ...] | None = None
     incomplete: bool = False
-    is_sum: bool = False
-    """Its version is a sum of positions. That may pass 2**53, and so is written as text."""
+    versions: tuple[int, ...] | None = None
+    """The partitions', if its version is their sum. That may pass 2**53, and so is written as text."""
 
     @lru_cache(maxsize=4096)  # noqa: B019
     def opening(self, member: str = "campaigns") -> bytes:
         """The window's JSON up to the value of that member. All advertisers share it, unless they were amended."""
-        version = f'"{self.version}"' if self.is_sum else self.version
+        version = (
+            f'"{self.version}","versions":[{",".join(map(str, self.versions))}]' if self.versions else self.version
+        )
         text = (
             f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
             f'"closed":{_boolean(self.closed)},"version":{version},"epoch":{self.epoch},'

@@ -64,7 +64,7 @@ def join_windows(parts: Sequence[Sequence[Share]], ends: Sequence[int]) -> list[
         repeat(None),
         repeat(None),
     )
-    labels = map(Label, starts[0], ends, kinds, *about, epochs, map(any, _by_window(incomplete)), repeat(True))
+    labels = map(Label, starts[0], ends, kinds, *about, epochs, map(any, _by_window(incomplete)), _by_window(versions))
     *counts, types = _columns(others)
     if any(map(any, types)):
         totals = [sum(each, Tally()) for each in _by_window(others)]
