@@ -20,7 +20,7 @@ from kestrel.breakdown.render import render
 from kestrel.breakdown.scan import scan
 from kestrel.breakdown.search import Search, advance, combine
 from kestrel.counting import reference
-from kestrel.counting.epoch import Rules
+from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Invalid
 from kestrel.settings import MINUTE_MS
 from kestrel.slowpath import compaction
@@ -165,3 +165,10 @@ def test_a_pass_that_overflows_is_repeated_for_fewer_keys(crowd: World) -> None:
     question = Question(MIDNIGHT - 30, MIDNIGHT, ("user",), 5)
     answer, passes = scanned(crowd, question, 2000)
     assert answer == expected(judged(crowd), question) and passes > 2
+
+
+def test_a_reader_may_name_a_removed_views_field_only_for_minutes_that_have_it() -> None:
+    """Bug 2224."""
+    schedule = [(0, Epoch(1, views={"members": ("member",)})), (100, Epoch(2, views={"geo": ("country",)}))]
+    allowed = [leader.viewed(schedule, *minutes) for minutes in ((90, 100), (90, 101), (100, 110))]
+    assert allowed == [("country", "member"), ("country",), ("country",)]

@@ -2,17 +2,21 @@
 
 import asyncio
 import json
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.fold import Fold
 from kestrel.epochs import following
 from kestrel.fastpath import striped_counts
+from kestrel.fastpath.rebuild import Rebuild
+from kestrel.fastpath.state import State
+from kestrel.settings import Settings
 from kestrel.slowpath import striped_counting
-from kestrel.stripes import merging, recounting, service
+from kestrel.stripes import lending, merging, recounting, service
 from kestrel.timeline import records
-from kestrel.timeline.timeline import EFFECTS
+from kestrel.timeline.timeline import EFFECTS, Timeline
 from tests.simulator.disasters import kill_all
 from tests.simulator.run import simulate
 from tests.simulator.test_activation import activate
@@ -77,6 +81,28 @@ def test_restarted_replicas_borrow_the_sum_and_count_it_again_only_if_none_has_i
         assert bool(world.oracle.seen["Recounted"]) == at_once and (at_once or left_out)
 
     simulate(SEED, story)
+
+
+async def test_both_sums_are_regained_although_an_epoch_comes_into_force_meanwhile(monkeypatch):
+    """Bug 2200."""
+    striped = striped_counts.StripedCounts(timeline := Timeline(Settings()))
+    striped.current, striped.pending = striped_counts.Sum(None), striped_counts.Sum(None)
+
+    async def borrow(node, partition, is_pending, own):
+        if is_pending:
+            striped.current, striped.pending = striped.current.followed_by(own, 0), striped_counts.Sum()
+        own.fill([], 0)
+
+    monkeypatch.setattr(lending, "_borrow", borrow)
+    await lending.regain_sums(None, Mock(state=Mock(striped=striped), timeline=timeline))
+    assert not (striped.current.is_missing or striped.pending.is_missing)
+
+
+async def test_no_fold_is_attached_without_the_stripes_counts():
+    state = State(Settings(), None)
+    state.fold, state.striped.current = None, striped_counts.Sum(None)
+    await Rebuild(state).catch_up(Fold(Settings()), Mock(), AsyncMock(), lambda: True)
+    assert state.folding is None
 
 
 def test_a_notice_compares_the_open_windows_one_minute_at_a_time(monkeypatch):

@@ -9,7 +9,8 @@ from msgspec import Struct
 from kestrel import limits
 from kestrel.breakdown.from_counts import Subtotal, add_up, largest, most_events
 from kestrel.breakdown.messages import Found, Question, Snapshot
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.definition import pieces_of
+from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.schedule import between, number_ranges, outline
 from kestrel.errors import Expired
 from kestrel.partition.home import Home
@@ -18,7 +19,6 @@ from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.overall.messages import RankAdvertisers, Ranked
 from kestrel.serving.stream import first_minute
-from kestrel.serving.views import stretches
 from kestrel.serving.windows import check_kept, check_raw
 from kestrel.settings import Settings
 from kestrel.slowpath.patience import await_deferred
@@ -81,8 +81,17 @@ async def plan(node: Host, request: AskPlan) -> Plan:
     snapshot = _snapshot(timeline, question, timeline.as_of if whole else timeline.archived_time)
     schedule = between(timeline.schedule, start, end)
     tasks = tasks_of(timeline, start, end, question.counts_users)
-    viewed = tuple({field for each in stretches(timeline) for field in each.fields})
-    return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks, viewed)
+    return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks, viewed(timeline.schedule, start, end))
+
+
+def viewed(schedule: Schedule, start: int, end: int) -> tuple[str, ...]:
+    """The fields that a reader may name: those of the views in force, and those that all these minutes have."""
+
+    def fields_of(epoch: Epoch) -> set[str]:
+        return {field for fields in epoch.views.values() for field in fields}
+
+    asked = [*map(fields_of, pieces_of(schedule, start, max(start + 1, end)))]
+    return tuple(sorted(fields_of(schedule[-1][1]) | set.intersection(*asked)))
 
 
 def tasks_of(timeline: Timeline, start: int, end: int, counts_users: bool = False) -> list[Range]:

@@ -44,9 +44,9 @@ def scan(store: FileStore, task: Task) -> Found:
     if wanted.cells_of is None:
         return _by_key(task, judged, has_types)
     cells = Cells(question, Rows.unpack(wanted.cells_of))
-    return (
-        _users(task, judged, cells, Pairs(wanted.users)) if wanted.users else _by_cell(task, judged, cells, has_types)
-    )
+    if wanted.users:
+        return _users(task, judged, cells, Pairs(wanted.users))
+    return _by_cell(task, judged, cells, has_types)
 
 
 def _advertisers_of(question: Question) -> list[str] | None:

@@ -88,6 +88,8 @@ class Rebuild:
         `rest` must let other tasks run. It is given each slice's number of events, or 0 if there is no time to lose.
         """
         state, position, since = self._state, self._position, self._state.timeline.spread.current.since
+        if state.striped.lacks_sums:  # A leader's checkpoint has come since they were borrowed.
+            return
         for rows in state.striped.current.copy_to(fold.counter):
             await rest(rows)
         slices = 1

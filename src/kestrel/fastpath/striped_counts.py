@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from kestrel.archive import packing
 from kestrel.counting.definition import Counter
+from kestrel.errors import Damaged
 from kestrel.limits import MIB
 from kestrel.timeline.records import Cutover, Enforce, Gathered, Record, Recounted
 from kestrel.timeline.timeline import Timeline
@@ -109,6 +110,8 @@ class Sum:
 
     def copy_to(self, counter: Counter) -> Iterator[int]:
         """Makes it a follower, and gives it the rows so far: a slice for each item, which is their number."""
+        if self.is_missing:
+            raise Damaged("the counts of a partition's stripes were used while this replica lacked them")
         self.followers.add(counter)
         return _load(self.whole(), counter)
 
@@ -163,6 +166,10 @@ class StripedCounts:
 
     def of(self, is_pending: bool) -> Sum:
         return self.pending if is_pending else self.current
+
+    @property
+    def lacks_sums(self) -> bool:
+        return self.current.is_missing or self.pending.is_missing
 
     def is_followed_by(self, counter: Counter) -> bool:
         """A sum that begins again from nothing has no followers."""

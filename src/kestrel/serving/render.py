@@ -65,9 +65,9 @@ class Label(Struct, frozen=True, gc=False, cache_hash=True):
     @lru_cache(maxsize=4096)  # noqa: B019
     def opening(self, member: str = "campaigns") -> bytes:
         """The window's JSON up to the value of that member. All advertisers share it, unless they were amended."""
-        version = (
-            f'"{self.version}","versions":[{",".join(map(str, self.versions))}]' if self.versions else self.version
-        )
+        version = str(self.version)
+        if self.versions:
+            version = f'"{version}","versions":[{",".join(map(str, self.versions))}]'
         text = (
             f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
             f'"closed":{_boolean(self.closed)},"version":{version},"epoch":{self.epoch},'

@@ -43,14 +43,14 @@ def install(node: Host, parcels: Parcels) -> None:
 async def regain_sums(node: Host, partition: Home) -> None:
     """Raises `Unavailable` if no replica has one. A leader has it counted again from the stripes' archives instead."""
     striped, timeline = partition.state.striped, partition.timeline
-    for is_pending in False, True:
-        while (own := striped.of(is_pending)).is_missing:
-            await _borrow(node, partition, is_pending, own)
-            if own.is_missing and striped.of(is_pending) is own:
-                tally = timeline.spread.pending if is_pending else timeline.spread.current
-                append_unserved(partition, Recounted(is_pending, tally, 0, b"", begins_again=True))
-                if not await _changes(partial(striped.of, is_pending)):
-                    raise Unavailable("no other replica has yet given it the counts of its stripes")
+    while striped.lacks_sums:  # If an epoch comes into force meanwhile, the current sum is missing again.
+        own = striped.of(is_pending := not striped.current.is_missing)
+        await _borrow(node, partition, is_pending, own)
+        if own.is_missing and striped.of(is_pending) is own:
+            tally = timeline.spread.pending if is_pending else timeline.spread.current
+            append_unserved(partition, Recounted(is_pending, tally, 0, b"", begins_again=True))
+            if not await _changes(partial(striped.of, is_pending)):
+                raise Unavailable("no other replica has yet given it the counts of its stripes")
 
 
 async def _borrow(node: Host, partition: Home, is_pending: bool, own: Sum) -> None:
