@@ -43,6 +43,15 @@ async def test_a_renewed_pair_is_served_and_expiry_is_that_of_the_first_to_end(f
     assert not certificates.alarm
 
 
+def test_a_certificate_that_expires_while_it_is_in_use_raises_an_alarm(files):
+    """Bug 2092."""
+    (certificates := Certificates(files, "127.0.0.1")).reload()
+    assert not certificates.alarm
+    with patch("time.time", return_value=certificates.expires + 1):
+        certificates.reload()
+    assert "it has expired" in certificates.alarm
+
+
 def half_written(folder):
     issue(folder)
     (folder / "machine.pem").write_bytes((folder / "machine.pem").read_bytes()[:300])

@@ -208,3 +208,14 @@ async def test_silent_strangers_lock_no_peer_out_and_are_dropped(start, contexts
         await asyncio.sleep(0.1)
         await a.call("b", Echo(), Echo, 30)
         await until(lambda: len(select.select(crowd, [], [], 0)[0]) == len(crowd))
+
+
+async def test_a_new_handshake_shows_a_refused_certificate_while_the_open_connection_lasts(start, contexts):  # noqa: F811
+    """Bug 2092."""
+    a, _ = await start("a", tls=contexts), await start("b", tls=contexts)
+    await a.call("b", Echo(), Echo, 30)
+    await a.shake_hands("b", 30)
+    contexts.client_context = ssl.create_default_context
+    with pytest.raises(Unreachable, match="certificate verify failed"):
+        await a.shake_hands("b", 30)
+    assert await a.call("b", Echo(), Echo, 30) == Echo() and a.counters.connections_opened == 1

@@ -49,7 +49,7 @@ def test_clocks_that_no_client_confirms_close_no_future_minute(start_cluster, tm
     def waits_although_clients_come():
         cluster.get("/v1/status", headers={"Date": formatdate()})
         cluster.get("/readyz", token="", headers={"Date": formatdate(time.time() + 3 * DAY / 1000)})
-        return says(cluster, "no client has confirmed")
+        return says(cluster, "clients' clocks or events are far behind")
 
     wait_until(waits_although_clients_come, "the doubt", 120)
     assert assert_the_future_is_open(cluster)["stale"]

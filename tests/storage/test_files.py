@@ -4,7 +4,9 @@ import os
 import pickle
 import random
 import shutil
+import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -702,6 +704,18 @@ async def test_a_large_steps_block_is_not_missing_on_its_way_from_a_stripe_to_th
     for released in held:
         released.set()
     await until(lambda: rig.holders(ref) == "abc")
+
+
+async def test_a_file_that_is_published_during_a_wait_must_get_its_third_copy(rig, monkeypatch):
+    """Bug 2095. The question was asked long before its first census. Later files don't keep it waiting for ever."""
+    monkeypatch.setattr(replicator, "ARRIVING_S", 3600)
+    monkeypatch.setattr(catalog, "LARGE_BYTES", 0)
+    await until(lambda: (each := rig.nodes["a"].files.replicators.get(0)) and each.loaded)
+    asked_at, _ = time.monotonic(), [hold_downloads(rig, name, monkeypatch) for name in "bc"]
+    monkeypatch.setattr(replicating := rig.nodes["a"].files.replicators[0], "_reread", AsyncMock(return_value=0))
+    for _ in range(2):
+        await told(rig, "ad", await rig.publish(rig.write(), nodes="ad"))
+        assert (await replicating.census(time.monotonic() - asked_at)).unconfirmed == 1
 
 
 async def test_a_homes_replicas_stay_healthy_while_a_stripes_whole_block_moves_to_them(rig, monkeypatch):

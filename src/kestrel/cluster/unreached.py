@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import KestrelError, Unreachable
 from kestrel.log.route import Route
 from kestrel.topics import topic
@@ -32,6 +33,8 @@ class Knock(Struct, frozen=True):
     node: str
     complainant: str = ""
     """The node that has lately been unable to connect to that one, while the other replicas could."""
+    afresh: Annotated[bool, levels.Since(8, ignorable=True)] = False
+    """The receiver also tries a new connection, since an open one outlives the certificate that it began with."""
 
 
 async def complain(network: Network, route: Callable[[], Route], node: str) -> None:

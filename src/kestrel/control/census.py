@@ -90,7 +90,7 @@ async def _of_links(network: Network, routes: Iterable[Route]) -> list[str]:
 
     async def ask(name: str, other: str, log: int) -> str:
         try:
-            await network.call(name, Knock(log, other), bool, 2 * _ASK_S)
+            await network.call(name, Knock(log, other, afresh=True), bool, 3 * _ASK_S)
         except KestrelError as error:
             return f"node {name} can't reach {other}: {error}"
         return ""

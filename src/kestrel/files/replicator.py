@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
@@ -109,6 +110,8 @@ class FileReplicator:
         self._owed: dict[str, tuple[str, ...]] = {}
         """For each file, the nodes that should have it by now, and are not yet its holders."""
         self._calling: set[str] = set()
+        self._whole_since = -math.inf
+        """When the latest census began that was its question's first, or found a copy missing or unread."""
         self._look: tuple[float, asyncio.Task[int]] | None = None
         """The latest census's, and when it began."""
         self._finders: dict[str, set[str]] = {}
@@ -197,21 +200,24 @@ class FileReplicator:
         That was `within_s` ago, or else now. A look at a long list outlasts a call, so a repeated question joins it.
         If nothing is missing, the copies that their holders have not read through since then are unconfirmed.
         """
-        asked_at = time.monotonic() - (within_s or 0)
+        asked_at = (began := time.monotonic()) - (within_s or 0)
         await self._partition.confirm_leadership()
         await self._partition.apply_written()  # A record that publishes files may be on its way.
         if self._look is None or self._look[1].done() or within_s is None or self._look[0] < asked_at:
             self._look = time.monotonic(), asyncio.create_task(self._look_everywhere())
         changed = await asyncio.shield(self._look[1])
         await self._review_all()
-        arriving = self._arriving()  # Only those that are newer than the question may still lack a copy.
+        arriving = self._arriving()
         within_s = None if within_s is None else time.monotonic() - asked_at
         holders = self._catalog.holders
         names = [name for name, holder in holders.items() if holder.names and name not in self._targets.gone]
         asked = () if self.shortfall.missing else names
         unread = changed + sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
         await self._partition.confirm_leadership()
-        unread += sum(at <= asked_at for at in arriving.values())
+        # Under load some file is always arriving. So only those count that came before all else was found in order.
+        if unread or self.shortfall.missing or self._whole_since < asked_at:
+            self._whole_since = began
+        unread += sum(at <= self._whole_since for at in arriving.values())
         return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
 
     async def _look_everywhere(self) -> int:

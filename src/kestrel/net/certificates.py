@@ -90,7 +90,9 @@ class Certificates:
     def reload(self) -> None:
         """Takes changed files only if a peer with the same authority would accept them now."""
         try:
-            if (content := self._read()) != self._sound:
+            if (content := self._read()) == self._sound and 0 < self.expires < time.time():
+                raise ValueError("it has expired, and peers refuse new connections")
+            if content != self._sound:
                 loaded = self._load(content)
                 _handshake(loaded.client, loaded.server, self._host)
                 drops_usage = loaded.only_for_servers and not self._loaded.only_for_servers

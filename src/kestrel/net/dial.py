@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 from contextlib import suppress
+from functools import partial
 
 from kestrel.errors import Unreachable
 from kestrel.hosts import certified_name, look_up
@@ -37,6 +38,14 @@ async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) ->
                 connection.tls_error = None  # Its traceback would keep the connection in a cycle.
         unexplained = "no handshake; it is stalled, or differs in its name, cluster secret or TLS setting"
         raise Unreachable(connection.refusal or unexplained)
+
+
+async def try_tls(address: str, tls: ssl.SSLContext) -> None:
+    """Makes only the handshake. A greeting would take the place of the connection that is in use."""
+    host, port = _split(address)
+    connect = partial(asyncio.get_running_loop().create_connection, ssl=tls, server_hostname=certified_name(host))
+    transport, _ = await connect(asyncio.Protocol, sock=await _connect(host, port))
+    transport.abort()
 
 
 async def is_listening(address: str) -> bool:

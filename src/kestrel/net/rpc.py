@@ -15,7 +15,7 @@ from kestrel.net import codec
 from kestrel.net.admission import Admission, Unchecked
 from kestrel.net.callers import Caller, set_caller
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
-from kestrel.net.dial import dial, only_listens
+from kestrel.net.dial import dial, only_listens, try_tls
 from kestrel.net.encryption import Encryption
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
@@ -122,6 +122,15 @@ class Network:
             return self.session_with(node) is None and await only_listens(await self._resolve(node))
         except (Unreachable, LookupError):
             return False
+
+    async def shake_hands(self, node: str, timeout: float) -> None:
+        """Raises `Unreachable` unless a new connection would accept that node's certificate."""
+        if self._tls:
+            try:
+                async with asyncio.timeout(timeout):
+                    await try_tls(await self._resolve(node), self._tls.client_context())
+            except (OSError, LookupError, ValueError) as error:
+                raise Unreachable(f"a new connection fails: {str(error) or 'it did not answer'}") from error
 
     def on_connect(self, observer: Callable[[], None]) -> None:
         self._connect_observers.append(observer)

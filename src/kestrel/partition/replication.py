@@ -260,6 +260,8 @@ class Replication:
 
     async def _knocked(self, knock: unreached.Knock) -> bool:
         if knock.node != self.node.name:
+            if knock.afresh:
+                await self.node.network.shake_hands(knock.node, unreached.ASK_S)
             return await self.node.network.call(knock.node, knock, bool, unreached.ASK_S)
         if knock.complainant:
             cause = f"{knock.complainant} can't connect to {knock.node}, though other nodes can. Check the firewall"

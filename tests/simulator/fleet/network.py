@@ -39,6 +39,9 @@ class Network:
     def listen(self, kind, handler):
         self.converse(kind, lambda session, message: handler(session.peer, message))
 
+    async def shake_hands(self, node, timeout):
+        """It has no TLS."""
+
     async def is_frozen(self, node):
         return False  # A call to a paused node is never `Unreachable` here.
 
