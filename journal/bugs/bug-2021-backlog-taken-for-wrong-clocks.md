@@ -48,4 +48,12 @@ Under wrong clocks, live events are now saved as well. Before, they were refused
 ## Tests
 
 `test_a_crowds_backlog_is_never_refused_whatever_its_pace` and `test_one_fast_sender_closes_nothing_under_wrong_clocks` in `tests/log/test_logtime.py`.
-One older test there expected the contradiction during the first 10 s. Those seconds now show the probation, which still refuses.
+With the fix, the script's senders were refused for 0 of 240 s, and their backlog fell from 18.0 to 16.9 million events, which is their own speed.
+
+Three older tests described the old mechanism, and were changed:
+
+| Test | Change |
+|---|---|
+| `test_other_partitions_senders_hold_up_a_leap_only_while_they_are_heard_of` | The first 10 s now show the probation, which still refuses. |
+| `test_clocks_that_no_client_confirms_close_no_future_minute` | Its right client now contradicts the clocks, so status has other words. |
+| `test_retries_of_old_batches_do_not_prolong_a_real_outage` | It required that events which keep pace be refused. It then gave the first batch 30 s and the next 10 s more. Now both must be taken within the 30 s. |

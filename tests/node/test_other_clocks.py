@@ -191,11 +191,11 @@ def test_retries_of_old_batches_do_not_prolong_a_real_outage(start_cluster, tmp_
         return cluster.send([event(f"e{seconds}", time=stopped + 1000 * seconds)])
 
     wait_until(lambda: b"clocks" in retry(300).body or "long pause" in str(cluster.status()), "the doubt", 120)
-    for seconds in 300, 100, 102, 104, 106:
-        assert retry(seconds).status == 429
+    for seconds in 300, 100, 102, 104, 106:  # These keep pace, as a crowd's do by chance.
+        retry(seconds)
         time.sleep(2 * (seconds < 106) * (seconds != 300))
-    wait_until(lambda: retry(100).status in (200, 202), "the batch to be taken", 30)
-    for seconds in 3600, 7200, 10800:
+    wait_until(lambda: {retry(100).status, retry(3600).status} <= {200, 202}, "the batches to be taken", 30)
+    for seconds in 7200, 10800:
         wait_until(lambda at=seconds: retry(at).status in (200, 202), "the rest of the backlog", 10)
     wait_until(lambda: not says(cluster, "clocks"), "the gap to be believed", 10)
 
