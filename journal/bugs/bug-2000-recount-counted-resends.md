@@ -30,3 +30,8 @@ An empty entry for each row group that is read. It was not timed.
 ## Tests
 
 `tests/slowpath/test_moving_files.py` gives a job another place for each file each time that it asks. All five cases fail without the fix.
+
+## The rest of the kind
+
+Every `except`, `suppress` and `.get` with a default in `archive/`, `fastpath/`, `slowpath/` and `stripes/` was listed, and those that could hide a record were read. Each raises in the end, or falls back on the archive.
+That search could not find [bug 2200](bug-2200-replica-dropped-its-stripes-counts.md), where the unknown is a flag on an empty object. A tester did.

@@ -194,3 +194,21 @@ async def test_a_visitor_is_served_between_pipelined_requests(strangers):
             await connect(GET % b"metrics" * 600)
         await reader.readuntil(b"\r\n\r\n")
     assert handled.index(b"/visitor") < 100
+
+
+@on_uvloop
+async def test_connections_that_read_no_answers_share_one_budget(monkeypatch):
+    """Bug 2245."""
+    monkeypatch.setattr(server, "BACKLOG_BYTES", 100_000)
+    monkeypatch.setattr(server, "IDLE_S", 3600)
+    monkeypatch.setattr(server, "REQUEST_S", 3600)
+    async with serving() as connect:
+        visitor, writer = await connect()
+        strangers = [await connect(GET % b"long" * 3000) for _ in range(3)]
+        while not any(each.is_closing() for _, each in strangers):
+            for _, each in strangers:
+                each.write(GET % b"long")
+            await asyncio.sleep(0.01)
+            assert connect.handled < 3 * 3000
+        writer.write(GET % b"visitor")
+        assert await visitor.readuntil(b"</visitor>")

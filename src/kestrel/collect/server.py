@@ -14,7 +14,7 @@ from typing import cast
 import httptools
 
 from kestrel.collect.hits import Answer, Request, text_answer
-from kestrel.limits import KIB
+from kestrel.limits import KIB, MIB
 
 HEAD_BYTES = 32 * KIB
 BODY_BYTES = 64 * KIB
@@ -26,11 +26,14 @@ IDLE_S = 75.0
 PIPELINED = 64
 """A connection is not read while this many of its requests wait for their answers."""
 CONNECTIONS = 16_000
+BACKLOG_BYTES = 32 * MIB
+"""Of all connections' unparsed requests and unread answers. Beyond it, those that have had some for longest end."""
 _SLICE_BYTES = 2 * KIB
 """The parser is fed this much at a time, and limits are checked in between."""
 _ACCEPTS_IN_A_ROW = 64
 _PIPELINES_S = 0.002
 """Of each turn of the loop, all pipelined requests together get this long."""
+_NOTHING = memoryview(b"")
 _STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n".encode() for each in HTTPStatus}
 _COMMON = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
 
@@ -63,7 +66,9 @@ class Connection(asyncio.Protocol):
         self._unhandled: deque[tuple[Request, Exchange]] = deque()
         self._has_turn = True
         """A read's first request is handled at once. Those behind it take turns with other connections'."""
-        self._unread = memoryview(b"")
+        self._unread = _NOTHING
+        self._read_bytes = 0
+        """Of the read that `_unread` is the rest of, and keeps in memory."""
         self._target = b""
         self._headers: dict[bytes, bytes] = {}
         self._room, self._is_in_body = HEAD_BYTES, False
@@ -102,6 +107,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._parser:
             self._unread = memoryview(bytes(self._unread) + data if self._unread else data)
+            self._read_bytes = len(self._unread)
             self._has_turn |= not self._unhandled
             self.advance()
 
@@ -142,6 +148,9 @@ class Connection(asyncio.Protocol):
         return len(self._exchanges) < PIPELINED and not (self._unhandled or self._is_blocked)
 
     def _pace(self, transport: asyncio.Transport) -> None:
+        self.server.note_backlog(self, self._read_bytes * bool(self._unread) + transport.get_write_buffer_size())
+        if transport.is_closing():
+            return
         if self._parser is None or (self._has_ended and not self._unread):
             if not self._exchanges:
                 transport.close()
@@ -150,7 +159,7 @@ class Connection(asyncio.Protocol):
             transport.pause_reading() if self._is_paused else transport.resume_reading()
 
     def _parse_slice(self, parser: httptools.HttpRequestParser) -> None:
-        data, self._unread = self._unread[:_SLICE_BYTES], self._unread[_SLICE_BYTES:]
+        data, self._unread = self._unread[:_SLICE_BYTES], self._unread[_SLICE_BYTES:] or _NOTHING
         self._room -= len(data)
         try:
             parser.feed_data(data)
@@ -214,6 +223,8 @@ class Server:
         self._pipelines: OrderedDict[Connection, None] = OrderedDict()
         """Those with a request that waits for its turn."""
         self._is_serving = False
+        self._backlogs: dict[Connection, int] = {}
+        self._backlog_bytes = 0
         self._opening: set[asyncio.Task[None]] = set()
         self._read_clocks()
 
@@ -242,6 +253,16 @@ class Server:
 
     def forget(self, connection: Connection) -> None:
         self._connections.pop(connection, None)
+        self._backlog_bytes -= self._backlogs.pop(connection, 0)
+
+    def note_backlog(self, connection: Connection, size: int) -> None:
+        if not size or connection not in self._connections:
+            self._backlog_bytes -= self._backlogs.pop(connection, 0)
+            return
+        self._backlog_bytes += size - self._backlogs.get(connection, 0)
+        self._backlogs[connection] = size
+        while self._backlog_bytes > BACKLOG_BYTES:
+            next(iter(self._backlogs)).drop()
 
     def await_turn(self, connection: Connection) -> None:
         self._pipelines[connection] = None
