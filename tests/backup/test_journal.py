@@ -13,9 +13,10 @@ from tests.s3 import S3
 async def test_what_is_replaced_between_listing_and_reading_does_not_fail_a_restore(s3: S3):
     """Bug 1384."""
     journal, account = Journal(s3.url, "c"), account_of("acme")
-    await journal.write_contents(0, Contents("acme", {}), 5, [])
-    (listed,) = (await journal.versions(0))[account]
-    await journal.write_contents(0, later := Contents("acme", {"rates": "d"}), 9, [5])
+    await journal.write_contents(0, Contents("acme", {}), 5)
+    (listed,) = (await journal.books(0)).versions[account]
+    await journal.write_contents(0, later := Contents("acme", {"rates": "d"}), 9)
+    await journal.delete_contents(0, account, [5])
     assert await journal.read_latest(0, account, listed) == later
     with pytest.raises(NotFound):
         await journal.read_latest(0, account, 10)

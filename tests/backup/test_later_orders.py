@@ -77,6 +77,18 @@ def test_without_a_bucket_nothing_is_billed_until_confirmed_and_no_id_gets_anoth
                 confirm(new)
                 windows = read(new, "/v1/counts", FIRST | {"step": "total"}).json()["windows"]
                 assert float(windows[0]["campaigns"]["c1"]["types"]["click"]["sum"]) == 20
+                if not repeats_price:  # Bug 1007.
+                    assert (
+                        sent["id"] in " ".join(outcome["notes"]) and sent["id"] in new.cli("cluster", "confirm").stdout
+                    )
+                    refused = wait_until(
+                        lambda new=new: (reply := new.post("/v1/invoices", FIRST)).status != 503 and reply
+                    )
+                    assert refused.status == 409 and f"--withdrawn {sent['id']}" in refused.json()["detail"]
+                    assert "not a lost invoice" in new.cli("cluster", "confirm", "--withdrawn", "inv-0-1").stderr
+                    assert (
+                        f"Withdrawn: {sent['id']}, acme" in new.cli("cluster", "confirm", "--withdrawn", "all").stdout
+                    )
                 again = invoice(new)
                 assert again["total"] == ("5.00" if repeats_price else "10.00")
                 assert (again["id"] == sent["id"]) == repeats_price
@@ -131,7 +143,7 @@ def test_old_tokens_wait_for_the_confirmation_except_those_of_ad_servers(start_c
 
 
 def test_nothing_expires_until_the_confirmation(start_cluster, tmp_path):
-    """The cut is among the later orders, and the operator restores in order to take it back."""
+    """One cut is among the later orders, and another comes after the restore. The operator takes both back."""
     with Etcd(tmp_path / "etcd", 1) as etcd:
         in_etcd = "--etcd", etcd.location
         old = start_cluster(*FLAGS, *in_etcd)
@@ -141,7 +153,8 @@ def test_nothing_expires_until_the_confirmation(start_cluster, tmp_path):
         with successor(old, tmp_path / "new", *in_etcd) as new:
             run(new, "restore", backup, KEEP)
             # It answers once the floors have followed the cut, or have been held back for ten seconds.
-            assert ok(new.post("/v1/settings", {"lateness": "2s"}))["held_back"] == [0, 1]
+            deeper = {"retention": "30m", "cut": True, "accept_loss": True}
+            assert ok(new.post("/v1/settings", deeper))["held_back"] == [0, 1]
             ok(new.post("/v1/settings", {"retention": "100d"}))
             confirm(new)
             assert ok(new.post(f"/v1/invoices/{invoice(new)['id']}/verify"))["ok"]

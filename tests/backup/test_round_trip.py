@@ -219,7 +219,7 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
     text = (folder / "manifest.json").read_text()
     (folder / "manifest.json").write_text(text.replace('"partitions":2', '"partitions":3'))
     assert "damaged" in refusal(cluster, "restore", folder, "--check")
-    (folder / "manifest.json").write_text(text.replace('"format":6', '"format":7', 1))
+    (folder / "manifest.json").write_text(text.replace('"format":7', '"format":8', 1))
     assert "newer Kestrel" in refusal(cluster, "restore", folder, "--check")
 
 

@@ -59,7 +59,8 @@ def test_books_take_recorded_entries_only_if_those_continue_their_own(tmp_path: 
     before = copy.deepcopy(world.timeline.books)
     accountant.set_rates(replace(USD, cpc="2"), FIRST)
     invoice = accountant.issue(FIRST, START)
-    digests, values = decisions.read(world.store, books_of(accountant), set())
+    digests = decisions.read_digests(world.store, books_of(accountant))
+    values = decisions.read_values(world.store, books_of(accountant), {*digests.values()})
 
     world.timeline.books = copy.deepcopy(before)
     accountant.set_rates(replace(USD, cpc="3"), FIRST)

@@ -19,6 +19,7 @@ from kestrel.epochs.staging import Task, run_task
 from kestrel.errors import JobKilled, KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
+from kestrel.meta.store import Item
 from kestrel.node.node import Node
 from kestrel.overload import Overload
 from kestrel.partition.replication import Replication
@@ -186,6 +187,7 @@ class View:
         self.settings, self.cluster = world.settings, world.cluster
         self.routes, self.plans, self.documents = {}, {}, {}
         self.distances, self._callbacks = Distances(), []
+        self.meta = Unwatched(world)
         self.refresh()
 
     def on_change(self, callback):
@@ -250,6 +252,19 @@ class View:
         result = operation()
         await asyncio.sleep(world.latency())
         return result
+
+
+class Unwatched:
+    """The metadata store's keys that no view follows. It answers at once."""
+
+    def __init__(self, world):
+        self.world = world
+
+    async def commit(self, expect, values):
+        self.world.unwatched |= values
+
+    async def list(self, prefix):
+        return [Item(key, value, 1) for key, value in self.world.unwatched.items() if value and key.startswith(prefix)]
 
 
 class Background:

@@ -37,7 +37,7 @@ class World:
         self.drainings = 0
         """Raising it loses all messages that are under way."""
         self.skew_ms, self.monotonic_jumps_s, self.trusted_ms = {}, {}, 0
-        self.documents = {}
+        self.documents, self.unwatched = {}, {}
         self.plans = Placements({number: self.random_plan(number) for number in range(self.settings.partitions)})
         self.routes = Placements({n: Route(n, tuple(map(Voter, plan.nodes))) for n, plan in self.plans.items()})
         self.witnesses = dict.fromkeys(self.routes, Witness())

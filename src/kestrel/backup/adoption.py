@@ -12,8 +12,14 @@ from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.backup.host import Host
+from kestrel.backup.old_namespace import read_old_namespace
+from kestrel.backup.recovering import journals_of
+from kestrel.cluster.records import ROUTES, WITNESSES
 from kestrel.errors import Conflict, Damaged, Invalid, Overloaded, Unavailable
 from kestrel.log.entry import Payload, Snapshot
+from kestrel.log.route import Route, Witness
+from kestrel.meta import codec
+from kestrel.meta.store import MetaStore
 from kestrel.storage.store import partition_of_file
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Receive, Restore
@@ -27,6 +33,8 @@ POSITIONS_PER_S = 2**22
 """More than a partition can use. A restore skips to this rate's position, which no earlier history can have reached."""
 _COUNTED_FROM_MS = 1_577_836_800_000
 """The start of 2020, which keeps positions below 2**53 until 2088."""
+_UNSEEN_SKIPS = 2**40
+"""Room for 256 power cuts that no surviving record shows."""
 
 
 @topic(0x7DCDF11D)
@@ -111,7 +119,7 @@ async def _adopt(node: Host, request: Adopt) -> bool:
         return True
     # The restore lock makes a partition that was spread in advance return to one log.
     await partition.until(lambda: not (partition.timeline.spread.stripes or partition.timeline.spread.resize))
-    state = await _read_uploaded(node, partition, request.timeline.name)
+    state, named = await _read_uploaded(node, partition, request.timeline.name), await _highest_named(node, number)
     try:
         backup = await asyncio.to_thread(Timeline.restore, Snapshot(0, 0, state))
     except msgspec.DecodeError as error:
@@ -126,10 +134,37 @@ async def _adopt(node: Host, request: Adopt) -> bool:
         raise Conflict(f"partition {number} has not been sent {min(missing)}; run `kestrel restore` again")
     if timeline.time < backup.time:
         raise Conflict("this cluster's clocks are behind those of the cluster that was backed up; set them right")
-    target = max((timeline.time - _COUNTED_FROM_MS) * POSITIONS_PER_S // 1000, backup.position + POSITIONS_PER_S)
+    target = resume_position(backup, named, timeline.time)
     if not await partition.propose(Restore(state), positions=target - timeline.position):
         raise Conflict(f"partition {number} did not accept the backup's timeline; restore onto a new cluster")
     return True
+
+
+def resume_position(backup: Timeline, named: int, now_ms: int) -> int:
+    """Beyond all that the old log can have reached, if `named` is the highest position that is known to be its own.
+
+    The clock alone is not enough: a log that was itself restored is ahead of it as soon as it skips after a power cut.
+    """
+    reach = max(backup.position, named) + (now_ms - backup.time) * POSITIONS_PER_S // 1000 + _UNSEEN_SKIPS
+    return max(reach, (now_ms - _COUNTED_FROM_MS) * POSITIONS_PER_S // 1000)
+
+
+async def _highest_named(node: Host, partition: int) -> int:
+    """By the old cluster's journal and metadata."""
+
+    async def in_metadata(store: MetaStore) -> int:
+        highest = 0
+        if item := await store.get(f"{ROUTES}{partition}"):
+            route = codec.decode(item.value, Route, item.key)
+            highest = max(route.start, route.loss.resume if route.loss else 0)
+        if item := await store.get(f"{WITNESSES}{partition}"):
+            highest = max(highest, codec.decode(item.value, Witness, item.key).position)
+        return highest
+
+    restore = await node.restore_lock.require_loading()
+    listed = [await old.books(partition) for old in journals_of(node, restore.source)]
+    versions = (each[-1] for books in listed for each in books.versions.values())
+    return max([await read_old_namespace(node, restore, in_metadata) or 0, *versions])
 
 
 async def _read_uploaded(node: Host, partition: Home, name: str) -> bytes:

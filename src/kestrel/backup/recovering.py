@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 from collections.abc import Collection, Iterator, Sequence
 from functools import partial
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from kestrel.backup import journal
 from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal
+from kestrel.backup.wording import some
 from kestrel.backup.work import for_each
 from kestrel.billing import decisions
 from kestrel.billing.books import EPOCH, SHARED, View
@@ -37,7 +39,6 @@ log = logging.getLogger(__name__)
 
 CALL_S = 600.0
 _PAGE_BYTES = 4 * MIB
-_NAMED = 20
 
 
 @topic(0x4C19A6E2)
@@ -90,11 +91,6 @@ def shortcomings(applied: Sequence[Applied]) -> Iterator[str]:
         )
 
 
-def some(names: Sequence[object]) -> str:
-    more = f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else ""
-    return ", ".join(map(str, names[:_NAMED])) + more
-
-
 def install(node: Host) -> None:
     node.network.handle(ReadJournal, partial(_read, node))
     node.network.handle(ApplyJournal, partial(_apply, node))
@@ -110,14 +106,14 @@ async def read_documents(node: Host, cluster: str, *prefixes: str) -> list[tuple
         after = page.next
 
 
-def _journals(node: Host, cluster: str) -> list[Journal]:
+def journals_of(node: Host, cluster: str) -> list[Journal]:
     archives = filter(None, (node.config.moved_from, node.config.archive))
     return [Journal(archive, cluster) for archive in archives] if cluster else []
 
 
 async def _read(node: Host, request: ReadJournal) -> Page:
     try:
-        where = {name: old for old in _journals(node, request.cluster) for name in await old.documents()}
+        where = {name: old for old in journals_of(node, request.cluster) for name in await old.documents()}
     except BucketTrouble as error:
         raise BucketTrouble(
             f"{error}. It holds the orders since the backup; to restore without them, start the nodes without --archive"
@@ -153,10 +149,9 @@ async def _apply(node: Host, request: ApplyJournal) -> Applied:
     def own_name(stored: StoredList) -> str:
         return stored.in_partition(partition.number).name
 
-    for old in reversed(_journals(node, request.cluster)):
-        present = await old.lists() if lacking() else set()
+    for old in reversed(journals_of(node, request.cluster)):
         for stored in lacking():
-            if journal.list_object(stored).name in present:
+            with contextlib.suppress(NotFound):  # The answer names it.
                 await _recover_list(node, partition, old, stored)
         found.append(await recover_books(node, partition, old, {*request.epochs}))
     return Applied(
@@ -178,7 +173,7 @@ async def _recover_list(node: Host, partition: Home, old: Journal, stored: Store
 
 async def recover_books(node: Host, partition: Home, old: Journal, coming: Collection[int] = ()) -> Applied:
     """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
-    versions, diverged, unordered = await old.versions(partition.number), list[str](), list[int]()
+    versions, diverged, unordered = (await old.books(partition.number)).versions, list[str](), list[int]()
 
     def without_lost_epochs(contents: Contents) -> Contents:
         """A new order may take such an epoch's number, and its invoices must not be verified by the lost rules."""

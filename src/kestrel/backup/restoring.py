@@ -20,7 +20,6 @@ from kestrel.cluster import changes
 from kestrel.cluster.records import CLUSTER, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
-from kestrel.configure.leader import restore_settings
 from kestrel.counting.types import all_types
 from kestrel.epochs import orders
 from kestrel.errors import Conflict, Invalid, Unavailable
@@ -143,8 +142,7 @@ async def _finish(node: Host, request: Request) -> Response:
         await _add_orders(node.view, decoded)
         if finish.more:
             return json_response(Finished(False))
-        notes = await apply_later_orders(node, current)
-        await restore_settings(node.view, node.network, node.leaders, finish.add_types)
+        notes = await apply_later_orders(node, current, finish.add_types)
         caller, has_ended = request.token or Token("", Kind.ADMIN), ENDED + current.source in node.view.revoked
         probation = Probation(node.view.cluster.id, (caller.id,), has_ended)
         current = replace(current, stage="done", notes=notes, probation=probation)

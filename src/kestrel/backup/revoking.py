@@ -15,13 +15,14 @@ from msgspec.structs import replace
 
 from kestrel.backup.host import Host
 from kestrel.backup.journal import RETIRED
+from kestrel.backup.old_namespace import is_outage
 from kestrel.backup.recovering import read_documents
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
 from kestrel.cluster import agencies, identity, lineage, revocations, rotation
 from kestrel.cluster.issued import Issued, issued
 from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.view import ClusterView
-from kestrel.errors import Conflict, Damaged, Invalid, KestrelError, Unavailable
+from kestrel.errors import Conflict, Damaged, Invalid, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.tokens import ALL_UNSPARED, ENDED, SPARED, Kind, Token, Unauthorized, is_mark_of_restore, spared_in
 from kestrel.meta import codec
@@ -171,11 +172,6 @@ async def _find_namespace(node: Host, cluster: str) -> str:
         finally:
             await store.close()
     return newest[1]
-
-
-def is_outage(error: KestrelError) -> bool:
-    """The command tries again after an outage. That wouldn't help an etcd role that is confined to this namespace."""
-    return isinstance(error, Unavailable) and "permission denied" not in str(error)
 
 
 async def _with_offspring(view: ClusterView, revoked: Sequence[str]) -> set[str]:

@@ -94,7 +94,7 @@ def adjust(
     No recount shows why an adjustment of nothing was made. So a check gives the lines that were issued, `as_in`.
     """
     stated = {line.campaign: line.causes for line in as_in if not line.usage}
-    digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
+    digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), billed_by_campaign(account)
     due, restated, accepted = [], [], _accepted_missing(account)
     for campaign in sorted(traffic.keys() | billed.keys()):
         before, parts = billed.get(campaign) or _Billed(*account[0]), traffic.get(campaign, ())
@@ -140,13 +140,13 @@ def perhaps_newly_missing(charge: Charge, account: Account, sums: SumChanges, is
     doubtful, restated = Missing(), _grouped(charge.restated)
     if not (missing := +_missing(charge.restated)):
         return doubtful
-    billed, due = _billed(account), {line.campaign: line for line in charge.lines}
+    billed, due = billed_by_campaign(account), {line.campaign: line for line in charge.lines}
     earlier = {name: lines for _, each in account for name, lines in _grouped(each.restated or each.lines).items()}
     for (campaign, name, of_sum), events in missing.items():
         line, last = due[campaign], billed[campaign].charge if campaign in billed else account[0][1]
         may_have_come, may_have_gone = "amendment" in line.causes, is_incomplete
         if "epoch" in line.causes:
-            fields, before = sums(name, last.epochs, charge.epochs), _invalid_of(last)
+            fields, before = sums(name, last.epochs, charge.epochs), invalid_of(last)
             may_have_come |= before is None or bool(before.get(campaign)) or line.usage.of_type(name).count > 0
             may_have_come |= any(old for old, _ in fields)
             may_have_gone |= charge.invalid is None or bool(charge.invalid.get(campaign)) or "amendment" in line.causes
@@ -190,7 +190,7 @@ def _accepted_missing(account: Account) -> dict[str, Missing]:
 def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Account) -> tuple[Line, ...]:
     """What an undated invoice owed a period: the change in its counts, at the rates of the period's own invoice."""
     rates = account[0][0].rates if account else invoice.rates
-    traffic, billed, lines = _by_campaign(parts), _billed(account), []
+    traffic, billed, lines = _by_campaign(parts), billed_by_campaign(account), []
     for campaign in sorted(traffic.keys() | billed.keys()):
         before, now = billed.get(campaign), traffic.get(campaign, ())
         if more := sum((usage for _, usage in now), NOTHING) - (before.usage if before else NOTHING):
@@ -199,7 +199,7 @@ def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Acco
     return tuple(lines)
 
 
-def _invalid_of(charge: Charge) -> Mapping[str, int] | None:
+def invalid_of(charge: Charge) -> Mapping[str, int] | None:
     """Epoch 1 has no rules."""
     return {} if all(epoch == 1 for _, _, epoch in charge.epochs) else charge.invalid
 
@@ -209,7 +209,7 @@ def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, 
     with another idea of a duplicate. An epoch that sums another field changes no number of events."""
     if count.epochs == (last := billed.charge).epochs:
         return ["amendment"]
-    if (before := _invalid_of(last)) is None or count.invalid is None:
+    if (before := invalid_of(last)) is None or count.invalid is None:
         return ["epoch"]
     if not (more := change.events + count.invalid.get(campaign, 0) - before.get(campaign, 0)):
         return ["epoch"]
@@ -229,7 +229,7 @@ def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed
     if any(part for lost in since.incomplete_in(*last.period) for part in outside(billed.invoice.incomplete, *lost)):
         causes.add("amendment")
     for name in types if count.epochs != last.epochs else ():
-        before, now = (None if each is None else each.get(campaign, 0) for each in (_invalid_of(last), count.invalid))
+        before, now = (None if each is None else each.get(campaign, 0) for each in (invalid_of(last), count.invalid))
         may_have_come = before is None or before != now or since.may_admit(name, last.epochs, count.epochs)
         may_have_gone = now != 0 and since.may_admit(name, count.epochs, last.epochs)
         fields = since.sums(name, last.epochs, count.epochs)
@@ -278,7 +278,7 @@ def _by_campaign(parts: Mapping[int, Billable]) -> dict[str, Traffic]:
     return dict(traffic)
 
 
-def _billed(account: Account) -> dict[str, _Billed]:
+def billed_by_campaign(account: Account) -> dict[str, _Billed]:
     billed: dict[str, _Billed] = {}
     for invoice, charge in account:
         for line in charge.lines:

@@ -10,7 +10,7 @@ from kestrel.billing import days
 from kestrel.billing.books import CREDIT, EPOCH, INVOICE, SHARED, Invoice, View, invoices_in
 from kestrel.billing.drafting import record_of
 from kestrel.billing.money import BUDGETS_KEY, RATES_KEY
-from kestrel.billing.stored import encode
+from kestrel.billing.stored import FORMAT, encode
 from kestrel.billing.tariff import TABLE
 from kestrel.storage.store import FileStore
 from kestrel.timeline.records import Book
@@ -28,20 +28,25 @@ def digest_of(value: bytes) -> str:
     return hashlib.blake2b(value, digest_size=16).hexdigest()
 
 
-def read(store: FileStore, books: View, recorded: Set[str]) -> tuple[Digests, dict[str, bytes]]:
-    """All their digests, and by digest some of the values that are not yet `recorded`."""
-    digests, values, room = Digests(), dict[str, bytes](), BYTES_AT_ONCE
-    for key, value in (entry for kind in KINDS for entry in books.entries(store, kind).items()):
-        digests[key] = digest = digest_of(value)
-        if digest not in recorded and room > 0:
+def read_digests(store: FileStore, books: View) -> Digests:
+    return {key: digest_of(value) for kind in KINDS for key, value in books.entries(store, kind).items()}
+
+
+def read_values(store: FileStore, books: View, wanted: Set[str]) -> dict[str, bytes]:
+    """By digest, as many of those as there is room for."""
+    values, room = dict[str, bytes](), BYTES_AT_ONCE
+    for value in (value for kind in KINDS for value in books.entries(store, kind).values()):
+        if room > 0 and (digest := digest_of(value)) in wanted:
             values[digest] = value
             room -= len(value)
-    return digests, values
+    return values
 
 
 def lacking(store: FileStore, books: View, recorded: Digests) -> Digests | None:
     """Those of the recorded entries that the books lack. None if these books have gone another way since."""
-    own, _ = read(store, books, {*recorded.values()})
+    own = read_digests(store, books)
+    # `book` may have changed these. An invoice's id still says what it bills, and the revisions what the rates are.
+    own |= {key: recorded[key] for key in own.keys() & recorded.keys() if key.startswith(INVOICE) or key == RATES_KEY}
     if recorded.items() <= own.items():  # The journal may be behind.
         return {}
     # Pinned epochs don't depend on each other, and one may be pinned again.
@@ -51,9 +56,17 @@ def lacking(store: FileStore, books: View, recorded: Digests) -> Digests | None:
 
 
 def book(store: FileStore, partition: int, timeline: Timeline, books: View, entries: Mapping[str, bytes]) -> Book:
-    """More minutes may have expired where an invoice was issued. Those that are left here are counted from blocks."""
+    """Two kinds of entry say which minutes had expired in the log that wrote them. This log has lost or kept others."""
     entries = dict(entries)
+    if entries.get(RATES_KEY, b"").startswith(FORMAT):
+        entries[RATES_KEY] = encode(_first_counted(timeline))
     for name, invoice in invoices_in(entries, Invoice).items():
         if (until := days.carried_until(timeline, invoice.period)) != invoice.carried_until:
             entries[name] = encode(replace(invoice, carried_until=until))
     return record_of(store, partition, books, entries, None, timeline.settled)
+
+
+def _first_counted(timeline: Timeline) -> int:
+    """A log that began again from nothing has no counts below a cut that it has yet to follow."""
+    began_again = bool(timeline.lost) and timeline.lost[0][0] == 0 and not timeline.restored
+    return max(timeline.counts_floor, timeline.change.counts_floor if timeline.change and began_again else 0)

@@ -3,7 +3,7 @@
 A page depends only on the invoice and the log before it, so any node gives the same records at any later time.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -35,7 +35,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Exemption, Schedule, Summed
 from kestrel.counting.fields import NamedFields, sum_texts
 from kestrel.counting.schedule import piece_ranges
-from kestrel.errors import Damaged, NotFound
+from kestrel.errors import Damaged, Expired, NotFound
 from kestrel.limits import EVIDENCE_RECORDS
 from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
 from kestrel.slowpath.raw import read_records
@@ -85,6 +85,8 @@ class Job(Struct, frozen=True):
     settings: Settings
     archives: list[FileRef]
     exempt: Mapping[int, tuple[Exemption, ...]]
+    lost: Sequence[tuple[int, int]]
+    """As in the timeline."""
 
     @classmethod
     def of(
@@ -92,7 +94,8 @@ class Job(Struct, frozen=True):
     ) -> "Job":
         books = View.of(timeline, advertiser), View.of(timeline, SHARED)
         archives = timeline.archives_around(cursor.start, min(cursor.day_end, period[1]))
-        return cls(invoice, period_invoice, period, cursor, *books, timeline.settings, archives, dict(timeline.exempt))
+        exempt, lost = dict(timeline.exempt), list(timeline.lost)
+        return cls(invoice, period_invoice, period, cursor, *books, timeline.settings, archives, exempt, lost)
 
     @property
     def minutes(self) -> tuple[int, int]:
@@ -118,6 +121,11 @@ def read_evidence(store: FileStore, job: Job) -> tuple[pa.Table, Cursor | None]:
     earlier = pa.nulls(len(records), pa.string())
     if charge is not invoice.charge:
         position, last_charge = _last_billed(entries, invoice, job.period)
+        if any(after < position < before for after, before in job.lost):
+            raise Expired(
+                f"the log that last billed the period of {job.period_invoice} was lost afterwards, and events that "
+                "were sent again have new positions, so nothing says which of them had been billed"
+            )
         known = int(records["position"].to_numpy().searchsorted(position, "right"))
         earlier = pa.concat_arrays(
             [history.judge(records[:known], _pinned(store, job, last_charge))[0], earlier[known:]]

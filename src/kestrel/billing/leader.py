@@ -6,7 +6,7 @@ Rates and invoices can be many megabytes. Only workers decode them, and only the
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
@@ -17,9 +17,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import documents, drafting, evidence, verifying
+from kestrel.billing import documents, drafting, evidence, register, verifying
 from kestrel.billing.advertisers import with_rates
-from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
+from kestrel.billing.books import SHARED, Heading, Period, View, books_of, epoch_key, invoices_in, no_such_invoice
 from kestrel.billing.credits import NewCredit
 from kestrel.billing.drafting import Booking
 from kestrel.billing.indexes import read_owner
@@ -176,6 +176,7 @@ class Clerk:
         self._node, self._outbox = node, outbox
         self._writers: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """One writer at a time for each advertiser, so that they don't void each other's work."""
+        self._registers = {number: register.Writer(number) for number in range(node.view.settings.partitions)}
 
     async def get_rates(self, request: GetRates) -> Document:
         partition = await with_rates(self._node, request.partition, request.advertiser)
@@ -236,6 +237,7 @@ class Clerk:
             # Drafting may take seconds, so it has a worker of its own. A repeated request need not wait for that.
             look = drafting.show_issued, request.partition, request.period, request.shows_author
             if issued := await self._read(partition, request.advertiser, *look):
+                await self._register_inherited(partition, request.advertiser)
                 return Booking(None, issued)
             if not request.dry_run:
                 await self._require_unheld(partition, for_invoice=True)
@@ -256,12 +258,22 @@ class Clerk:
                 booking = await read_files(self._node, partition, lane, files, *job)
             except NeedsArchives:
                 return await attempt(with_archives=True)
+            if booking.record is None:
+                return booking
+            drafted = await self._drafted_in(partition, booking.record)
+            await self._require_not_billed(partition, request.advertiser, drafted)
             await self._pin(partition, [epochs[number] for number in booking.unpinned])
-            return booking if await self._book(partition, booking, for_invoice=True) and booking.answer else None
+            if not await self._book(partition, booking, for_invoice=True):
+                return None
+            version = books_of(partition.timeline, request.advertiser).version
+            booked = [replace(each, version=version) for each in drafted]
+            self._registers[partition.number].add(self._node.view.meta, booked)
+            return booking if booking.answer else None
 
         booking = await self._write(request.advertiser, attempt)
         if not booking.is_dry_run:
             await partition.witness.cover(books_of(partition.timeline, request.advertiser).version)
+            await self._registers[partition.number].finish(self._node.view.meta, request.advertiser)
         return self._outbox.offer(request.advertiser, booking.answer or [])
 
     async def list_invoices(self, request: ListInvoices) -> Document:
@@ -329,6 +341,26 @@ class Clerk:
             await self._require_unheld(partition, for_invoice=for_invoice)
         record = await _with_spread_files(self._node, partition, booking.record)
         return await self._propose(partition, record, for_invoice=for_invoice)
+
+    async def _drafted_in(self, partition: Home, record: Book) -> list[register.Registered]:
+        """Large invoices lie in the record's files."""
+        new = View(
+            record.advertiser, 0, ({record.key: record.value} if record.value else {}) | record.more, [*record.files]
+        )
+        if record.files:
+            return await read_files(self._node, partition, "books", (), register.read_all, new)
+        return register.listed(new, invoices_in(new.unfiled, Heading))
+
+    async def _register_inherited(self, partition: Home, advertiser: str) -> None:
+        """An earlier leader may have ended between booking an invoice and registering it."""
+        if books_of(partition.timeline, advertiser).version < partition.replica.route.start:
+            invoices = await self._read(partition, advertiser, register.read_latest)
+            self._registers[partition.number].add(self._node.view.meta, invoices, awaited=False)
+
+    async def _require_not_billed(self, partition: Home, advertiser: str, drafted: list[register.Registered]) -> None:
+        if partition.timeline.lost:
+            registered = await register.read_advertiser(self._node.view.meta, partition.number, advertiser)
+            register.check_not_billed(drafted, await lost_among(self._node, partition, registered))
 
     async def _pin(self, partition: Home, epochs: list[Epoch]) -> None:
         """Many in a record, since a month of hourly rules has 720."""
@@ -436,6 +468,21 @@ class Clerk:
 async def book(node: Host, partition: Home, record: Book) -> bool:
     """Also while the partition is held."""
     return await partition.propose(await _with_spread_files(node, partition, record))
+
+
+async def lost_among(
+    node: Host, partition: Home, registered: Sequence[register.Registered]
+) -> list[register.Registered]:
+    """Of one advertiser's invoices, those that the log has lost and has not got back, oldest first."""
+    if not (doubtful := [each for each in registered if partition.timeline.has_lost(each.version)]):
+        return []
+
+    async def attempt() -> list[register.Registered]:
+        books = View.of(partition.timeline, doubtful[0].advertiser)
+        lane = lane_of(partition, books.advertiser)
+        return await read_files(node, partition, lane, books.volumes, register.lacking, books, doubtful)
+
+    return await with_new_snapshots(attempt)
 
 
 async def _with_spread_files(node: Host, partition: Home, record: Book) -> Book:

@@ -73,6 +73,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     accept.add_argument("files", nargs="+", metavar="FILE", help="as `kestrel status` names it")
     confirm = actions.add_parser("confirm", help="after a restore or a loss: all is back, so invoices may be issued")
     confirm.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting for replays (default 24h)")
+    withdrawn = "lost invoices that you have taken back from their advertisers, or `all`"
+    confirm.add_argument("--withdrawn", nargs="+", default=[], metavar="INVOICE", help=withdrawn)
     configure.add_arguments(actions.add_parser("set", help="change retention or lateness; a cut can't be undone"))
     for action in actions.choices.values():
         options.add_cluster(action, json=False)
@@ -254,12 +256,24 @@ def _accept_loss(client: Client, args: argparse.Namespace) -> None:
 
 def _confirm(client: Client, args: argparse.Namespace) -> None:
     def obstacle() -> str:
-        answer = client.call("POST", "/v1/confirm")
+        body = {"withdrawn": args.withdrawn} if args.withdrawn else None
+        answer = client.call("POST", "/v1/confirm", body, silence=_ACCEPT_S)
         if answer["restore"]:
             say("The restore is confirmed. Invoices, retention and the old tokens work again.")
         for hold in answer["released"]:
             say(f"Released the invoices of partition {hold['partition']}, which were held: {hold['cause']}.")
-        if not (answer["restore"] or answer["released"]):
+        for state in "withdrawn", "lost":
+            for each in answer.get(state, ()):
+                say(
+                    "{state}: {id}, {advertiser}, {from} to {to}, {total} {currency}".format(
+                        state=state.title(), **each
+                    )
+                )
+        if answer.get("lost"):
+            note("Their advertisers get no other invoices. Issue each again, oldest first, or pass it to --withdrawn.")
+        if unknown := {*args.withdrawn} - {"all", *(each["id"] for each in answer.get("withdrawn", ()))}:
+            raise NotFound(f"{min(unknown)} is not a lost invoice, or has been withdrawn already")
+        if not any(answer.values()):
             say("Nothing waits for confirmation.")
         return ""
 

@@ -105,12 +105,13 @@ class RestoreLock:
         if not await self._view.write(KEY, msgspec.json.encode(restore), revision):
             raise Unavailable("another request changed the restore just now; try again")
 
-    async def require_loading(self) -> None:
+    async def require_loading(self) -> Restore:
         restore = self._known
         if restore is None or restore.stage != "loading":
             restore, _ = await self.read()
         if restore is None or restore.stage != "loading":
             raise Conflict("no restore is under way on this cluster; run `kestrel restore`")
+        return restore
 
     def _follow(self) -> None:
         self._known = _decode(self._view.documents.get(KEY))

@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import msgspec
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
@@ -10,7 +9,7 @@ from kestrel import limits
 from kestrel.cluster import changes
 from kestrel.cluster.issued import author_of
 from kestrel.configure import types
-from kestrel.configure.leader import WAIT_S, AskLoss, AskStanding, AwaitChange, InForce
+from kestrel.configure.leader import WAIT_S, AskLoss, AskStanding, AwaitChange, InForce, Ordered
 from kestrel.configure.wire import SEARCH_S, Durations, Loss, Made, NewSettings, Outcome
 from kestrel.counting.types import BUILT_IN_TYPES, all_types
 from kestrel.errors import Conflict, Invalid, Unavailable
@@ -22,12 +21,6 @@ from kestrel.times import format_duration, format_minute, format_time, now_ms, p
 LONGEST_MS = 100 * 366 * 86_400_000
 KEPT_CHANGES = 100
 _NAMED = 5
-
-
-class _Order(Change, frozen=True):
-    """A change as the metadata store has it. Logs take only the change."""
-
-    history: tuple[Made, ...] = ()
 
 
 def install(node: Host) -> None:
@@ -44,9 +37,9 @@ async def _get(node: Host, request: Request) -> Response:
     return json_response(asdict(_durations(settings, counts_ms)) | about)
 
 
-async def _read(node: Host) -> tuple[_Order | None, int]:
+async def _read(node: Host) -> tuple[Ordered | None, int]:
     value, revision = await node.view.read(changes.KEY)
-    return msgspec.json.decode(value, type=_Order) if value else None, revision
+    return Ordered.decode(value) if value else None, revision
 
 
 async def _post(node: Host, request: Request) -> Response:
@@ -73,7 +66,7 @@ async def _post(node: Host, request: Request) -> Response:
     counts_ms = max(before.retention_ms, counts_before), max(after.retention_ms, counts_after)
     now = min(each.time for each in standings)
     floor = _floor(min(each.floor for each in standings), last.floor if last else 0, now, *raw_ms)
-    lowest = min(each.floor if each.counts_floor is None else each.counts_floor for each in standings)
+    lowest = min(each.kept_from for each in standings)
     counts_floor = min(floor, _floor(lowest, last.counts_floor if last else 0, now, *counts_ms))
     counts, loss = CountsRetention(counts_after, counts_floor) if counts_after else None, None
     if any(new < old for old, new in (raw_ms, counts_ms)):
@@ -97,7 +90,7 @@ async def _post(node: Host, request: Request) -> Response:
     change = Change(number, after.lateness_ms, after.retention_ms, floor, closed_until, added or UNSET, counts or UNSET)
     made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after, new_types)
     history = (*(stored.history if stored else ()), made)[-KEPT_CHANGES:]
-    if not await changes.write(node.view, _Order(**asdict(change), history=history), revision):
+    if not await changes.write(node.view, Ordered(**asdict(change), history=history), revision):
         request.require_version((await _read(node))[1], "the settings")
         raise Conflict("the settings were changed meanwhile; look at them, and try again")
     try:

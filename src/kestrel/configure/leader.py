@@ -5,7 +5,7 @@ import time
 from collections.abc import Sequence
 from functools import partial
 
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from kestrel.billing.advertisers import with_live_counts
@@ -14,7 +14,7 @@ from kestrel.cluster import changes
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
 from kestrel.configure.types import tell_gateways, with_added
-from kestrel.configure.wire import Loss
+from kestrel.configure.wire import Loss, Made
 from kestrel.counting.types import all_types
 from kestrel.errors import Unavailable
 from kestrel.net.rpc import Network
@@ -28,6 +28,17 @@ from kestrel.topics import topic
 
 WAIT_S = 10.0
 _LOOK_EVERY_S = 0.05
+_CONTENDED = "another request changed the settings just now; try again"
+
+
+class Ordered(Change, frozen=True):
+    """A change as the metadata store has it. Logs take only the change."""
+
+    history: tuple[Made, ...] = ()
+
+    @classmethod
+    def decode(cls, document: bytes) -> "Ordered":
+        return json.decode(document, type=cls)
 
 
 @topic(0x3A93E857)
@@ -42,6 +53,11 @@ class InForce(Struct, frozen=True):
     closed_until: int
     counts_floor: int | None = None
     """Where counts have a retention of their own."""
+
+    @property
+    def kept_from(self) -> int:
+        """The first minute whose counts are kept."""
+        return self.floor if self.counts_floor is None else self.counts_floor
 
 
 @topic(0xE7CE99AA)
@@ -68,13 +84,13 @@ def install(node: Host) -> None:
 async def follow_settings(node: Host, partition: Home) -> bool:
     """A duty. After a restore, or a rebuild of the metadata store, it may be the log that has the newer change."""
     ordered, logged = changes.newest(node.view.documents), partition.timeline.change
-    if node.closed:
+    if node.closed and not partition.timeline.restored:  # It must stay blank for the backup's timeline.
         return False
     if ordered and ordered.follows(logged):
         if (timeline := partition.timeline).has_first_floor:  # It may be far below the lost log's.
             ordered = replace(ordered, floor=max(ordered.floor, (timeline.time - ordered.retention_ms) // MINUTE_MS))
         return await partition.propose(Configure(ordered, lowers_floor=True))
-    if logged and logged.follows(ordered):
+    if logged and logged.follows(ordered) and not node.closed:
         await _store_if_newer(node.view, logged)
     return False
 
@@ -85,11 +101,19 @@ async def _store_if_newer(view: ClusterView, logged: Change) -> None:
         await changes.write(view, logged, revision)
 
 
-async def restore_settings(view: ClusterView, network: Network, leaders: Leaders, types: Sequence[str] = ()) -> None:
-    """For the end of a restore. Senders are waiting, so every gateway must know the backup's types, and these."""
+async def restore_settings(
+    view: ClusterView, network: Network, leaders: Leaders, types: Sequence[str] = (), later: Sequence[bytes] = ()
+) -> None:
+    """For the end of a restore. `later` are the documents of the settings that the old cluster left behind.
+
+    Senders are waiting, so every log must have the settings, and every gateway the backup's types and these.
+    """
     standings = await leaders.each(AskStanding, InForce)
     logged = [each.change for each in standings if each.change]
-    if newest := max(logged, key=lambda change: change.number, default=None):
+    newest = max(logged, key=lambda change: change.number, default=None)
+    if later:
+        await _take_later(view, later, newest, standings)
+    if newest:
         await _store_if_newer(view, newest)
     last, revision = await changes.read(view)
     added = with_added(all_types(last), types)
@@ -97,11 +121,33 @@ async def restore_settings(view: ClusterView, network: Network, leaders: Leaders
         last = last or Change(0, view.settings.lateness_ms, view.settings.retention_ms, 0)
         floor = max(last.floor, min(each.floor for each in standings))
         closed_until = max(each.closed_until for each in standings)
-        change = replace(last, number=last.number + 1, floor=floor, closed_until=closed_until, types=added)
-        if not await changes.write(view, change, revision):
-            raise Unavailable("another request changed the settings just now; try again")
+        last = replace(last, number=last.number + 1, floor=floor, closed_until=closed_until, types=added)
+        if not await changes.write(view, last, revision):
+            raise Unavailable(_CONTENDED)
+    if last and view.level >= 8 and any(last.follows(each.change) for each in standings):
+        await leaders.each(partial(AwaitChange, change=last), int, 2 * WAIT_S)
     if added:
         await tell_gateways(view, network, added)
+
+
+async def _take_later(
+    view: ClusterView, documents: Sequence[bytes], logged: Change | None, standings: Sequence[InForce]
+) -> None:
+    """Stores the newest with its history, but without its floors.
+
+    Those say what the old cluster had deleted by then. Here they would order a cut of what has just been restored.
+    """
+    order = max(map(Ordered.decode, documents), key=lambda each: each.number)
+    own, revision = await changes.read(view)
+    if any(each and each.follows(order) for each in (own, logged)):
+        return
+    if logged and logged.number == order.number:
+        floor, counts_floor = logged.floor, logged.counts_floor
+    else:
+        floor, counts_floor = min(each.floor for each in standings), min(each.kept_from for each in standings)
+    order = replace(order, floor=floor, counts=order.counts and replace(order.counts, floor=counts_floor))
+    if not await changes.write(view, order, revision):
+        raise Unavailable(_CONTENDED)
 
 
 async def _standing(node: Host, request: AskStanding) -> InForce:

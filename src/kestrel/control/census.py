@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from itertools import permutations
 
 from kestrel.cluster.checked_store import PROBE
+from kestrel.cluster.journal_lag import AskJournalLag
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.reports import Shortfall
 from kestrel.cluster.unreached import Knock
@@ -40,6 +41,9 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, 
     if not obstacles:
         counted = await asyncio.gather(*(_of_files(leaders, number, waited_s) for number in sorted(view.home_routes())))
         obstacles = [obstacle for found in counted for obstacle in found]
+    if not obstacles and view.level >= 8:
+        lags = await asyncio.gather(*(_of_journal(leaders, number, waited_s) for number in sorted(view.home_routes())))
+        obstacles = [obstacle for found in lags for obstacle in found]
     return obstacles or [
         f"{advice.name_of(number)} has just changed its leader or replicas"
         for number in sorted(routes | view.open_routes())
@@ -141,3 +145,11 @@ async def _of_files(leaders: Leaders, partition: int, waited_s: float | None) ->
     except KestrelError as error:
         return [str(error)]
     return [f"{problem.subject}: {problem.what}" for problem in advice.about_copies(partition, shortfall)]
+
+
+async def _of_journal(leaders: Leaders, partition: int, waited_s: float | None) -> list[str]:
+    try:
+        lags = await leaders.call(partition, AskJournalLag(partition, waited_s or 0.0), list[str], _COUNT_S)
+    except KestrelError as error:
+        return [str(error)]
+    return [f"{advice.name_of(partition)}: {lag}" for lag in lags]

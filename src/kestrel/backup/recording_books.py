@@ -1,0 +1,170 @@
+"""Each partition's duty to record rates, credits and invoices in the journal."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from kestrel.backup import journal
+from kestrel.backup.host import Host
+from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal, ListedBooks
+from kestrel.backup.recorder import Recorder
+from kestrel.backup.recovering import recover_books, shortcomings
+from kestrel.backup.work import for_each
+from kestrel.billing import decisions
+from kestrel.billing.books import SHARED, View
+from kestrel.billing.decisions import Digests
+from kestrel.billing.leader import lane_of
+from kestrel.cluster import changes, holds
+from kestrel.errors import Damaged, KestrelError, NotFound
+from kestrel.files.slices import in_slices
+from kestrel.serving.files import read_files
+from kestrel.storage.bucket import BucketTrouble
+from kestrel.words import plural
+
+if TYPE_CHECKING:
+    from kestrel.partition.home import Home
+
+ADVERTISERS_IN_ROUND = 64
+_TAKEN_BACK = "it has taken lost rates or invoices back from the bucket, and may still lack their events and epochs."
+
+
+class BookRecorder(Recorder):
+    """After `trust-disks` it first takes back what the journal has, and the log has lost."""
+
+    SUBJECT = "rates and invoices"
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._listed = ListedBooks({}, set())
+        """As last listed, with what it has written since."""
+        self._recorded: dict[str, int] = {}
+        """By advertiser, the version that the journal is known to have, with all its entries."""
+        self._failed: dict[str, KestrelError] = {}
+        """By advertiser, why its books could not be read when they were last tried."""
+
+    async def _work(self, node: Host, partition: Home, now: float) -> bool:
+        if await holds.has_read_journal(node.view, partition.number, lost_until := partition.lost_until):
+            return await super()._work(node, partition, now)
+        await partition.until(lambda: partition.timeline.position >= lost_until)
+        if partition.timeline.has_first_floor and changes.newest(node.view.documents):
+            return False  # First rates are booked with the floor, which is about to follow the settings.
+        # This only reads. New disks make a cluster look like a copy, so it doesn't ask whose the journal is.
+        applied = await recover_books(node, partition, Journal(node.config.archive, node.view.cluster.id))
+        if applied.had_lost:
+            cause = " ".join((_TAKEN_BACK, *shortcomings([applied]))).rstrip(".")
+            await holds.place(node.view, partition.number, f"journal until {lost_until}", cause)
+        await holds.note_journal_read(node.view, partition.number, lost_until)
+        return True
+
+    def _folder(self, partition: Home) -> str:
+        return journal.books_folder(partition.number)
+
+    async def _compare(self, node: Host, partition: Home, own: Journal) -> None:
+        listed = await own.books(partition.number)
+        if not self._listed.entries <= listed.entries:  # Only the contents say whose entries those were.
+            self._recorded.clear()
+        async for advertisers in in_slices([*self._recorded]):
+            for advertiser in advertisers:
+                if self._recorded[advertiser] not in listed.versions.get(journal.account_of(advertiser), ()):
+                    del self._recorded[advertiser]
+        self._listed = listed
+
+    def _lacking(self, node: Host, partition: Home) -> str:
+        due = [name for name in self._due(partition) if not self._is_listed(partition, name)]
+        return f"the latest rates or invoices of {plural(len({*due} - {SHARED}) or 1, 'advertiser')}" if due else ""
+
+    def _due(self, partition: Home) -> list[str]:
+        return [name for name, books in partition.timeline.books.items() if books.version != self._recorded.get(name)]
+
+    def _is_listed(self, partition: Home, advertiser: str) -> bool:
+        versions = self._listed.versions.get(journal.account_of(advertiser), ())
+        return partition.timeline.books[advertiser].version in versions
+
+    async def _record(self, node: Host, partition: Home, own: Journal) -> bool:
+        timeline = partition.timeline
+        # The latest changes go first, since a backup probably has the others.
+        due = sorted(self._due(partition), key=lambda name: (name in self._failed, -timeline.books[name].version))
+        chosen = [View.of(timeline, name) for name in due[:ADVERTISERS_IN_ROUND] if name != SHARED]
+        # An invoice needs its pinned epochs, so those go before it.
+        for some in [View.of(timeline, SHARED)] if SHARED in due else [], chosen:
+            await self._record_some(node, partition, own, some)
+        if errors := [self._failed[name] for name in (SHARED, *due[:ADVERTISERS_IN_ROUND]) if name in self._failed]:
+            raise errors[0]
+        return len(due) > ADVERTISERS_IN_ROUND
+
+    async def _record_some(self, node: Host, partition: Home, own: Journal, some: Sequence[View]) -> None:
+        """Advertisers share equal entries. Each is written once, as a store may take one write a second to a key."""
+        number, entries = partition.number, self._listed.entries
+        wanted: dict[str, Digests] = {}
+        writers: dict[str, str] = {}
+        """By digest, the advertiser whose books a missing entry is taken from."""
+
+        async def plan(books: View) -> None:
+            self._failed.pop(books.advertiser, None)
+            if await self._is_whole(own, number, books):
+                await self._finish(partition, own, books)
+                return
+            with self._noting_failure(books.advertiser):
+                job = lane_of(partition, books.advertiser), books.volumes, decisions.read_digests, books
+                wanted[books.advertiser] = digests = await read_files(node, partition, *job)
+                writers.update(dict.fromkeys({*digests.values()} - entries, books.advertiser))
+
+        async def write_entries(books: View) -> None:
+            digests = wanted.get(books.advertiser, {})
+            missing = {key: each for key, each in digests.items() if writers.get(each) == books.advertiser}
+            with self._noting_failure(books.advertiser):
+                await self._write_entries(node, partition, own, books, missing)
+
+        async def write_contents(books: View) -> None:
+            if (digests := wanted.get(books.advertiser)) is not None and entries.issuperset(digests.values()):
+                await own.write_contents(number, Contents(books.advertiser, digests), books.version)
+                await self._finish(partition, own, books)
+
+        for step in plan, write_entries, write_contents:
+            await for_each(some, step, REQUESTS_AT_ONCE)
+
+    @contextlib.contextmanager
+    def _noting_failure(self, advertiser: str) -> Iterator[None]:
+        """One advertiser's lost file must not hold up the others."""
+        try:
+            yield
+        except BucketTrouble:
+            raise
+        except KestrelError as error:
+            self._failed[advertiser] = error
+
+    async def _is_whole(self, own: Journal, partition: int, books: View) -> bool:
+        account = journal.account_of(books.advertiser)
+        if books.version not in self._listed.versions.get(account, ()):
+            return False
+        try:
+            contents = await own.read_contents(partition, account, books.version)
+        except (NotFound, Damaged):
+            return False
+        return self._listed.entries.issuperset(contents.entries.values())
+
+    async def _write_entries(
+        self, node: Host, partition: Home, own: Journal, books: View, missing: Mapping[str, str]
+    ) -> None:
+        async def write(digest: str) -> None:
+            await own.write_entry(partition.number, digest, values[digest])
+            self._listed.entries.add(digest)
+
+        values = {digest: books.unfiled[key] for key, digest in missing.items() if key in books.unfiled}
+        await for_each(values, write, REQUESTS_AT_ONCE)
+        while left := {*missing.values()} - self._listed.entries:
+            job = lane_of(partition, books.advertiser), books.volumes, decisions.read_values, books, left
+            if not (values := await read_files(node, partition, *job)):
+                raise Damaged(f"the books of advertiser {books.advertiser} lack an entry that they have just had")
+            await for_each(values, write, REQUESTS_AT_ONCE)
+
+    async def _finish(self, partition: Home, own: Journal, books: View) -> None:
+        """Contents that a log has lost may be the last trace of an invoice, so they stay."""
+        account = journal.account_of(books.advertiser)
+        versions = self._listed.versions[account] = sorted({*self._listed.versions.get(account, ()), books.version})
+        outdated = [each for each in versions if each < books.version and not partition.timeline.has_lost(each)]
+        await own.delete_contents(partition.number, account, outdated)
+        self._listed.versions[account] = [each for each in versions if each not in outdated]
+        self._recorded[books.advertiser] = books.version

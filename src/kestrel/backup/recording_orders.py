@@ -1,0 +1,131 @@
+"""The first partition's duty to record epochs, their lists, settings and revocations in the journal."""
+
+from __future__ import annotations
+
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING
+
+from kestrel.backup import journal
+from kestrel.backup.host import Host
+from kestrel.backup.journal import REQUESTS_AT_ONCE, Journal
+from kestrel.backup.merging import lists_named
+from kestrel.backup.recorder import Recorder
+from kestrel.backup.work import for_each
+from kestrel.cluster import changes
+from kestrel.cluster.records import REVOKED, SHARED
+from kestrel.counting.epoch import StoredList
+from kestrel.epochs import orders
+from kestrel.errors import Damaged
+from kestrel.files.slices import in_slices
+from kestrel.files.transfer import Urgency
+from kestrel.meta import codec
+from kestrel.meta.store import Item
+from kestrel.words import plural
+
+if TYPE_CHECKING:
+    from kestrel.partition.home import Home
+
+EXPIRED_KEPT_S = 7 * 86_400
+"""For so long an order outlives its expiry, since a cut may have been a mistake that a restore is to undo."""
+_RECORDED = (REVOKED, SHARED + changes.KEY, SHARED + orders.PREFIX)
+
+
+class OrderRecorder(Recorder):
+    SUBJECT = "orders"
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._seen: dict[str, Item] = {}
+        self._retired: tuple[str, ...] = ()
+        self._documents: dict[str, dict[str, float]] = {}
+        """By key and name, when each document in the journal was written, in epoch seconds."""
+        self._lists: set[str] = set()
+        self._named: dict[str, set[StoredList]] = {}
+        """By the name of an order's document, the lists that it names."""
+
+    def _folder(self, partition: Home) -> str:
+        return journal.DOCUMENTS
+
+    async def _compare(self, node: Host, partition: Home, own: Journal) -> None:
+        listed, lists = await own.documents(), await own.lists()
+        await partition.confirm_leadership()  # A deposed leader would take its successor's documents for outdated.
+        self._seen, self._retired, self._documents, self._lists = {}, (), {}, lists
+        async for names in in_slices([*listed]):
+            for name in names:
+                self._documents.setdefault(journal.key_in(name), {})[name] = listed[name].written
+
+    def _lacking(self, node: Host, partition: Home) -> str:
+        new = self._new(node).items()
+        count = sum(journal.document_name(key, value) not in self._documents.get(key, ()) for key, value in new)
+        return plural(count, "order or revocation", "orders or revocations") if count else ""
+
+    def _new(self, node: Host) -> dict[str, bytes]:
+        new = {
+            key.removeprefix(SHARED): item.value
+            for key, item in node.view.items.items()
+            if item is not self._seen.get(key) and item.value and key.startswith(_RECORDED)
+        }
+        if (retired := node.view.cluster.retired) != self._retired:
+            new[journal.RETIRED] = codec.wrap(" ".join(retired).encode())
+        return new
+
+    async def _record(self, node: Host, partition: Home, own: Journal) -> bool:
+        view = node.view
+        if view.items == self._seen and view.cluster.retired == self._retired:
+            return False
+        items, retired, new = dict(view.items), view.cluster.retired, self._new(node)
+        async for keys in in_slices([*new], orders.AT_ONCE):
+            await for_each(keys, lambda key: self._write(partition, own, key, new[key]), REQUESTS_AT_ONCE)
+        # After the documents, so that a list which can't be read keeps no revocation out of the journal.
+        if any(key.startswith(orders.PREFIX) for key in new):
+            await self._record_lists(node, partition, own)
+        self._seen, self._retired = items, retired
+        return False
+
+    async def _write(self, partition: Home, own: Journal, key: str, value: bytes) -> None:
+        name, present = journal.document_name(key, value), self._documents.setdefault(key, {})
+        now_s = partition.timeline.time / 1000
+        if name not in present:
+            await own.bucket.set(name, value)
+            present[name] = now_s
+        others = [each for each in present if each != name]
+        if key.startswith(orders.PREFIX):
+            order = orders.decode(codec.unwrap(value, key))
+            self._named[name] = lists_named(order)
+            if order.expired and now_s < present[name] + EXPIRED_KEPT_S:
+                for each in others:
+                    await self._note_lists(own, each)
+                return
+        await own.bucket.delete(others)
+        for each in others:
+            del present[each]
+            self._named.pop(each, None)
+
+    async def _note_lists(self, own: Journal, name: str) -> None:
+        if name not in self._named:
+            try:
+                self._named[name] = lists_named(orders.decode(await own.read_document(name)))
+            except Damaged:  # No restore can use it.
+                self._named[name] = set()
+
+    async def _record_lists(self, node: Host, partition: Home, own: Journal) -> None:
+        named = {journal.list_object(each).name: each for lists in self._named.values() for each in lists}
+        for name in sorted(named.keys() - self._lists):
+            await self._write_list(node, partition, own, named[name])
+        # Lists hold addresses, so they go with the last document that names them.
+        await own.bucket.delete(unnamed := sorted(self._lists - named.keys()))
+        self._lists.difference_update(unnamed)
+
+    async def _write_list(self, node: Host, partition: Home, own: Journal, stored: StoredList) -> None:
+        if not partition.timeline.holds([stored.name]):
+            return
+
+        async def chunks() -> AsyncIterator[bytes]:
+            offset = 0
+            while offset < file.size:
+                yield (chunk := bytes(await node.files.transfers.read(file, offset, Urgency.REPAIR)))
+                offset += len(chunk)
+
+        file, target = partition.timeline.files[stored.name], journal.list_object(stored)
+        await own.bucket.put(target, chunks())
+        self._lists.add(target.name)

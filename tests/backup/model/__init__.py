@@ -1,0 +1,1 @@
+"""A model of restores. Run many seeds with `python -m tests.backup.model 1000`."""

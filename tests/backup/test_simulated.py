@@ -1,0 +1,225 @@
+"""Single stories of restores and lost disks, on simulated clusters."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from kestrel.cluster.journal_lag import AskJournalLag
+from kestrel.epochs import orders
+from kestrel.errors import Conflict, Expired, Unavailable
+from kestrel.log.entry import Snapshot
+from kestrel.meta import codec
+from kestrel.settings import MINUTE_MS
+from kestrel.timeline.timeline import Timeline
+from tests.backup.model import acts
+from tests.backup.model.acts import LATELY, LONG_AGO, clicks, days_ago, is_journal_current, with_history
+from tests.backup.model.rig import DAY_MS, simulated, until
+
+
+@pytest.mark.parametrize("later", ["90d", "lateness"])
+@simulated
+async def test_a_cut_that_was_called_off_deletes_no_restored_history(site, later):
+    """Bug 2030."""
+    backup = await acts.back_up(old := await with_history(site))
+    await acts.set_retention(old, 9 * DAY_MS)
+    await acts.set_retention(old, 90 * DAY_MS)
+    if later == "lateness":
+        await old.call("POST", "/v1/settings", {"lateness": "3s", "counts_retention": "200d"})
+    await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    await acts.confirm(new)
+    await asyncio.sleep(5)
+    assert new.timeline.floor < LONG_AGO[0]
+    assert await acts.send(new, late := clicks("late", 1, LONG_AGO[0])) == late
+    assert (await acts.invoice(new, LONG_AGO))["total"] == "1001.00"
+
+
+@simulated
+async def test_first_rates_from_after_a_cut_price_the_restored_history(site):
+    """Bug 2220. The restore's last request is repeated, and finds the books that it has rewritten."""
+    old = await site.start("old", acts.NOW_MS, archive=True)
+    await acts.send(old, clicks("early", 1000, LONG_AGO[0]))
+    backup = await acts.back_up(old)
+    await acts.set_retention(old, 9 * DAY_MS)
+    await acts.set_rates(old, 1)
+    await until(lambda: is_journal_current(old))
+    new = await acts.start_successor(site, old, backup)
+    with patch("kestrel.backup.later._store", side_effect=[Unavailable("a lost answer"), None]):
+        assert "left out" not in await acts.restore(new, backup)
+    await acts.set_retention(new, 90 * DAY_MS)
+    await acts.confirm(new)
+    assert (await acts.invoice(new, LONG_AGO))["total"] == "1000.00"
+
+
+@pytest.mark.parametrize("retention", [60, 200])
+@simulated
+async def test_uninvoiced_counts_that_were_lost_are_not_billed_as_none(site, retention):
+    """Bug 2340."""
+    cluster = await with_history(site, archive=True)
+    await acts.set_retention(cluster, retention * DAY_MS)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster, down_ms=0)
+    await acts.confirm(cluster)
+    if await acts.send(cluster, clicks("again", 5, LONG_AGO[0])):
+        assert (await acts.invoice(cluster, LONG_AGO))["total"] == "5.00"
+    else:
+        with pytest.raises(Expired, match="were not kept for an invoice"):
+            await acts.invoice(cluster, LONG_AGO)
+
+
+@simulated
+async def test_a_restored_cluster_opens_with_the_later_retention(site):
+    """Bug 2034."""
+    backup = await acts.back_up(old := await with_history(site))
+    await acts.set_retention(old, 200 * DAY_MS)
+    await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    assert new.timeline.settings.retention_ms == 200 * DAY_MS
+
+
+@simulated
+async def test_an_expired_period_whose_counts_came_back_is_still_adjusted(site):
+    backup = await acts.back_up(old := await with_history(site, archive=True))
+    await acts.send(old, later := clicks("later", 5, LONG_AGO[0]))
+    await acts.invoice(old, LONG_AGO)
+    await until(lambda: is_journal_current(old))
+    await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    await acts.send(new, later + clicks("late", 3, LONG_AGO[0]))
+    await acts.confirm(new)
+    await acts.set_retention(new, 60 * DAY_MS)
+    assert (await acts.invoice(new, LATELY))["total"] == "3.00"
+
+
+@pytest.mark.parametrize("archive", [True, False])
+@simulated
+async def test_a_replay_whose_order_a_cut_has_emptied_is_applied_or_named(site, archive):
+    """Bug 2032."""
+    backup = await acts.back_up(old := await with_history(site, archive))
+    await acts.block(old, ["farm"], LONG_AGO[0])
+    for other in "other", "another":
+        await acts.block(old, ["farm", other])
+    await acts.stand_still(old, DAY_MS)
+    await acts.set_retention(old, 2 * MINUTE_MS)
+    await until(lambda: orders.known(old.node.view, 2).expired)
+    await asyncio.sleep(1)
+    notes = await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    await acts.set_retention(new, 90 * DAY_MS)
+    await acts.confirm(new)
+    assert ("emptied the orders of these later epochs: 2." in notes) != archive
+    assert (await acts.invoice(new, LONG_AGO))["total"] == ("100.00" if archive else "1000.00")
+
+
+@simulated
+async def test_the_journal_lets_an_expired_order_go_after_a_week(site):
+    old = await with_history(site, archive=True)
+    for publisher in "private", "other", "another":
+        await acts.block(old, [publisher])
+    await acts.stand_still(old, DAY_MS)
+    await acts.set_retention(old, 2 * MINUTE_MS)
+    await until(lambda: orders.known(old.node.view, 2).expired)
+    await asyncio.sleep(1)
+    for is_kept in True, False:
+        await acts.stand_still(old, 4 * DAY_MS)
+        assert await old.ask(AskJournalLag(0, 0.0)) == []
+        assert any(b"private" in each for each in site.objects.contents.values()) == is_kept
+
+
+@simulated
+async def test_the_live_minutes_of_a_paused_replay_are_not_billed_under_the_old_rules(site):
+    """Bug 2033."""
+    backup = await acts.back_up(old := await with_history(site))
+    await acts.block(old, ["farm"], LATELY[0], paused=True)
+    await acts.send(old, sent := clicks("live", 500, minute := old.true_ms() // MINUTE_MS, "farm"))
+    notes = await acts.restore(new := await acts.start_successor(site, old, backup, down_ms=300_000), backup)
+    await acts.send(new, sent)
+    with pytest.raises(Conflict, match="kestrel replay resume 2"):
+        await acts.confirm(new)
+    assert "activated and paused: 2." in notes
+    await acts.resume(new, 2)
+    await acts.confirm(new)
+    assert (await acts.invoice(new, (minute, minute + 1)))["total"] == "0.00"
+
+
+@simulated
+async def test_a_later_epoch_that_does_not_say_when_it_began_is_named(site):
+    """Bug 2033, with an order as release 0.3.0 wrote it."""
+    backup = await acts.back_up(old := await with_history(site))
+    await acts.block(old, ["farm"])
+    old.crash_all()
+    undated = replace(orders.known(old.node.view, 2), open_from=())
+    old.store.put({"shared/epochs/2": codec.encode(undated)})
+    assert "apply only from now on: 2." in await acts.restore(await acts.start_successor(site, old, backup), backup)
+
+
+@simulated
+async def test_evidence_never_takes_resent_events_for_newly_billed_ones(site):
+    """Bug 2035."""
+    backup = await acts.back_up(old := await with_history(site, archive=True))
+    await acts.send(old, later := clicks("later", 400, LONG_AGO[0]))
+    first = await acts.invoice(old, LONG_AGO)
+    await until(lambda: is_journal_current(old))
+    await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    await acts.send(new, later + clicks("late", 1, LONG_AGO[0]) + clicks("next", 10, LATELY[0]))
+    await acts.confirm(new)
+    second = await acts.invoice(new, LATELY)
+    assert second["total"] == "11.00" and await acts.billed_in_evidence(new, second["id"], second["id"]) == 10
+    with pytest.raises(Expired, match="which of them had been billed"):
+        await acts.billed_in_evidence(new, second["id"], first["id"])
+    await acts.send(new, clicks("latest", 2, LONG_AGO[0]))
+    third = await acts.invoice(new, (days_ago(9), days_ago(8)))
+    assert await acts.billed_in_evidence(new, third["id"], first["id"]) == 2
+
+
+@pytest.mark.parametrize("has_etcd", [True, False])
+@simulated
+async def test_a_second_restore_resumes_beyond_a_log_that_is_ahead_of_the_clock(site, has_etcd):
+    """Bug 2038. Without etcd only the journal names the old log's positions, and with it only etcd does."""
+    backup = await acts.back_up(first := await with_history(site, archive=not has_etcd))
+    await acts.restore(second := await acts.start_successor(site, first, backup, "second"), backup)
+    await acts.confirm(second)
+    backup = await acts.back_up(second)
+    with patch("kestrel.log.candidate.LEAST_SKIP", 2**42):
+        second.crash_all()
+        second.start_all()
+        await second.await_leader()
+    await acts.set_rates(second, "0.5", LONG_AGO[0])
+    sent = await acts.invoice(second, LONG_AGO)
+    await until(lambda: has_etcd or is_journal_current(second))
+    reached = second.timeline.position
+    assert reached > Timeline.restore(Snapshot(0, 0, backup.state)).position + 2**41
+    if not has_etcd:
+        site.etcd.clear()
+    notes = await acts.restore(third := await acts.start_successor(site, second, backup, "third"), backup)
+    assert third.timeline.position > reached
+    assert sent["id"] in (notes if has_etcd else await acts.invoice_ids(third))
+
+
+@pytest.mark.parametrize("disaster", ["restore", "lost disks"])
+@pytest.mark.parametrize("mending", ["same prices", "withdrawal"])
+@simulated
+async def test_a_lost_invoice_holds_its_advertiser_until_it_is_issued_again_or_withdrawn(site, disaster, mending):
+    """Bug 1007."""
+    backup = await acts.back_up(cluster := await with_history(site))
+    await acts.set_rates(cluster, "0.5", LONG_AGO[0])
+    sent = await acts.invoice(cluster, LONG_AGO)
+    if disaster == "restore":
+        cluster = await acts.start_successor(site, cluster, backup)
+        assert sent["id"] in await acts.restore(cluster, backup)
+    else:
+        await acts.lose_disks(cluster)
+        await acts.set_rates(cluster, 1)
+        await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]) + clicks("farm", 900, LONG_AGO[0], "farm"))
+    assert [(each["id"], each["total"]) for each in (await acts.confirm(cluster))["lost"]] == [(sent["id"], "500.00")]
+    for period in LONG_AGO, LATELY:
+        with pytest.raises(Conflict, match=f"lost invoice {sent['id']}.*500.00 USD"):
+            await acts.invoice(cluster, period)
+    await acts.set_rates(cluster, 1, advertiser="other")
+    assert (await acts.invoice(cluster, LONG_AGO, "other"))["total"] == "0.00"
+    if mending == "withdrawal":
+        assert [each["id"] for each in (await acts.confirm(cluster, sent["id"]))["withdrawn"]] == [sent["id"]]
+        assert (await acts.invoice(cluster, LONG_AGO))["total"] == "1000.00"
+    else:
+        await acts.set_rates(cluster, "0.5", LONG_AGO[0])
+        assert (await acts.invoice(cluster, LONG_AGO))["id"] == sent["id"]
+    assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
+    assert "lost" not in await acts.confirm(cluster)
