@@ -1,6 +1,7 @@
 """The journal stays whole and current, or status says that it isn't."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -75,8 +76,8 @@ async def test_what_the_bucket_loses_is_recorded_again(site, lost, noticed):
         await acts.stand_still(cluster, 1000)
         await asyncio.sleep(2)
     else:
-        cluster.monotonic_jumps_s = dict.fromkeys(cluster.names, recorder.COMPARE_EVERY_S if lost else 0)
-        await asyncio.sleep(recorder.PROBE_EVERY_S + 2)
+        with patch.object(recorder, "COMPARE_EVERY_S", 5 if lost else recorder.COMPARE_EVERY_S):
+            await asyncio.sleep(recorder.PROBE_EVERY_S + 2)
     await check_restore(site, cluster, backup, sent)
 
 

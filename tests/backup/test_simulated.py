@@ -223,3 +223,21 @@ async def test_a_lost_invoice_holds_its_advertiser_until_it_is_issued_again_or_w
         assert (await acts.invoice(cluster, LONG_AGO))["id"] == sent["id"]
     assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
     assert "lost" not in await acts.confirm(cluster)
+
+
+@simulated
+async def test_a_second_restore_of_a_backup_holds_what_the_first_restored_cluster_invoiced(site):
+    """Bug 2222."""
+    backup = await acts.back_up(first := await with_history(site, archive=True))
+    await acts.restore(second := await acts.start_successor(site, first, backup, "second"), backup)
+    await acts.confirm(second)
+    await acts.block(second, ["farm"], LONG_AGO[0])
+    sent = await acts.invoice(second, LONG_AGO)
+    notes = await acts.restore(third := await acts.start_successor(site, second, backup, "third"), backup)
+    assert second.id in notes and sent["id"] in notes
+    await acts.confirm(third)
+    with pytest.raises(Conflict, match=f"lost invoice {sent['id']}"):
+        await acts.invoice(third, LONG_AGO)
+    await acts.block(third, ["farm"], LONG_AGO[0])
+    assert (await acts.invoice(third, LONG_AGO))["id"] == sent["id"]
+    assert (await acts.invoice(third, LATELY))["total"] == "0.00"

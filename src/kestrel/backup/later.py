@@ -12,7 +12,7 @@ import msgspec
 from kestrel.backup.host import Host
 from kestrel.backup.lost_invoices import InheritLost
 from kestrel.backup.merging import describe_unapplied, later_orders, lists_named
-from kestrel.backup.old_namespace import read_old_namespace
+from kestrel.backup.old_namespace import find_successors, read_old_namespace
 from kestrel.backup.recovering import CALL_S, Applied, ApplyJournal, read_documents, shortcomings
 from kestrel.backup.wording import some
 from kestrel.billing.register import Registered
@@ -48,7 +48,8 @@ async def apply_later_orders(node: Host, restore: Restore, add_types: Sequence[s
     await _store(node.view, new, seen)
     settings = [each for key, each in documents if key == changes.KEY]
     await restore_settings(node.view, node.network, node.leaders, add_types, settings)
-    return (*_describe(stored is not None, bool(recorded), applied, new), *unapplied, *_describe_lost([*chain(*lost)]))
+    notes = *_describe(stored is not None, bool(recorded), applied, new), *unapplied
+    return *notes, *_describe_successors(await find_successors(node, restore)), *_describe_lost([*chain(*lost)])
 
 
 async def _read_orders(store: MetaStore) -> list[tuple[str, bytes]]:
@@ -98,4 +99,12 @@ def _describe_lost(lost: Sequence[Registered]) -> Iterator[str]:
         yield (
             f"These invoices were issued after the backup, and are lost: {some(lost)}. Their advertisers get no others "
             "until you issue them again, or withdraw them. `kestrel cluster confirm` lists them all."
+        )
+
+
+def _describe_successors(successors: Mapping[str, str]) -> Iterator[str]:
+    if successors:
+        yield (
+            f"These clusters were restored from the same one before: {some([*successors])}. Their epochs, settings and "
+            "rates were not copied, since they may have been drills. Repeat those of any that was in use."
         )

@@ -8,11 +8,12 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import levels
 from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE
-from kestrel.backup.old_namespace import read_old_namespace
+from kestrel.backup.old_namespace import find_successors, read_namespace, read_old_namespace
 from kestrel.backup.work import for_each
 from kestrel.billing import register
 from kestrel.billing.leader import lost_among
@@ -30,7 +31,7 @@ if TYPE_CHECKING:
 @levels.since(8)
 @topic(0xD7340A5B)
 class InheritLost(Struct, frozen=True):
-    """The partition registers the old cluster's invoices that its restored books lack. Answered with those."""
+    """Registers what the old cluster and its successors invoiced, and the restored books lack. Answered with that."""
 
     partition: int
 
@@ -58,8 +59,16 @@ def install(node: Host) -> None:
 async def _inherit(node: Host, request: InheritLost) -> list[Registered]:
     restore, partition = await node.restore_lock.require_loading(), node.leading(request.partition)
     await partition.confirm()
-    registered = await read_old_namespace(node, restore, partial(_in_lost_positions, partition))
-    lost = await _lacking(node, partition, registered or {})
+    _, before = partition.timeline.lost[-1]
+
+    async def read_all(meta: MetaStore) -> list[Registered]:
+        return [each async for each in register.read_partition(meta, partition.number)]
+
+    found = await read_old_namespace(node, restore, partial(_in_lost_positions, partition)) or []
+    for successor in (await find_successors(node, restore)).items():
+        # Its positions are not this log's, so they become one that this restore has skipped.
+        found += [replace(each, version=before - 1) for each in await read_namespace(node, *successor, read_all) or ()]
+    lost = await _lacking(node, partition, [replace(each, inherited=True) for each in found])
     await _write(node, {register.key_of(partition.number, each): codec.encode(each) for each in lost})
     return lost
 
@@ -71,28 +80,29 @@ async def _withdraw(node: Host, request: Withdraw) -> Lost:
         return Lost([], [])
     await holds.require_journal_read(node.view, partition.number, partition.lost_until if node.config.archive else 0)
     found, named = Lost([], []), {*request.ids}
-    for each in await _lacking(node, partition, await _in_lost_positions(partition, node.view.meta)):
+    registered = await _in_lost_positions(partition, node.view.meta)
+    for each in await _lacking(node, partition, registered):
         (found.withdrawn if request.everything or each.id in named else found.left).append(each)
-    await _write(node, {register.key_of(partition.number, each): b"" for each in found.withdrawn})
+    withdrawn = {each.id for each in found.withdrawn}  # One that was issued again, and lost again, has two keys.
+    await _write(node, {register.key_of(partition.number, each): b"" for each in registered if each.id in withdrawn})
     return found
 
 
-async def _in_lost_positions(partition: Home, meta: MetaStore) -> dict[str, list[Registered]]:
-    """By advertiser."""
-    found = defaultdict[str, list[Registered]](list)
-    async for each in register.read_partition(meta, partition.number):
-        if partition.timeline.has_lost(each.version):
-            found[each.advertiser].append(each)
-    return found
+async def _in_lost_positions(partition: Home, meta: MetaStore) -> list[Registered]:
+    registered = register.read_partition(meta, partition.number)
+    return [each async for each in registered if partition.timeline.has_lost(each.version)]
 
 
-async def _lacking(node: Host, partition: Home, registered: dict[str, list[Registered]]) -> list[Registered]:
+async def _lacking(node: Host, partition: Home, registered: Sequence[Registered]) -> list[Registered]:
+    by_advertiser = defaultdict[str, list[Registered]](list)
+    for each in registered:
+        by_advertiser[each.advertiser].append(each)
     lost: list[Registered] = []
 
     async def look(own: Sequence[Registered]) -> None:
         lost.extend(await lost_among(node, partition, own))
 
-    await for_each(registered.values(), look, REQUESTS_AT_ONCE)
+    await for_each(by_advertiser.values(), look, REQUESTS_AT_ONCE)
     return sorted(lost, key=lambda each: (each.advertiser, each.number))
 
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from kestrel.backup.host import Host
 from kestrel.backup.journal import RETIRED
-from kestrel.backup.old_namespace import is_outage
+from kestrel.backup.old_namespace import is_outage, restored_to
 from kestrel.backup.recovering import read_documents
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
 from kestrel.cluster import agencies, identity, lineage, revocations, rotation
@@ -130,8 +130,7 @@ async def read_later(node: Host, begin: Begin) -> Later:
                 later.revoked += (each for each in ids if not is_mark_of_restore(each))
                 later.lineage |= await lineage.read(store)
                 later.clients |= await agencies.read_all(store)
-                for item in await store.list(RESTORED_TO):
-                    clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
+                clusters |= await restored_to(store)
                 is_whole = not await store.get(OUTDATED)
                 if cluster == begin.cluster:
                     later.retired, is_whole = found.retired, is_whole and ids.issuperset(begin.revoked)

@@ -36,6 +36,8 @@ class Registered(Struct, frozen=True, gc=False):
     total: str
     version: int
     """Of books that held it."""
+    inherited: bool = False
+    """Another cluster issued it, and a restore found it there. Several may have one number."""
     format: Literal[1] = 1
 
     def __str__(self) -> str:
@@ -44,7 +46,9 @@ class Registered(Struct, frozen=True, gc=False):
 
 
 def key_of(partition: int, invoice: Registered) -> str:
-    return f"{_prefix_of(partition, invoice.advertiser)}{invoice.number % KEPT:02}"
+    return _prefix_of(partition, invoice.advertiser) + (
+        invoice.id if invoice.inherited else f"{invoice.number % KEPT:02}"
+    )
 
 
 def _prefix_of(partition: int, advertiser: str) -> str:
@@ -73,7 +77,8 @@ def read_latest(store: FileStore, books: View) -> list[Registered]:
 def lacking(store: FileStore, books: View, registered: Sequence[Registered]) -> list[Registered]:
     """Those that the books don't have, in the order of their issue. It runs in a worker."""
     held = books.holding(store, {each.id for each in registered})
-    return sorted((each for each in registered if each.id not in held), key=lambda each: each.number)
+    lost = {each.id: each for each in sorted(registered, key=lambda each: (each.number, each.version))}
+    return [each for name, each in lost.items() if name not in held]
 
 
 async def read_advertiser(meta: MetaStore, partition: int, advertiser: str) -> list[Registered]:

@@ -1,4 +1,4 @@
-"""Billed periods whose counts a restore or an accepted loss has taken away for good. Pure."""
+"""Billed periods whose counts a restore or an accepted loss has taken away. Pure."""
 
 from kestrel.billing import charges
 from kestrel.billing.books import Count, Epochs
@@ -8,18 +8,16 @@ from kestrel.timeline.timeline import Timeline
 
 
 def stays_as_billed(timeline: Timeline, account: charges.Account, count: Count) -> bool:
-    """Whether the count lacks something that the period was billed for, and that can never come back.
+    """Whether a loss has left the count without something that the period was billed for.
 
-    An adjustment would then refund real traffic, or charge again for what a replay had credited. Events can be sent
-    again, and replays repeated, only while their minutes are within retention.
+    An adjustment would then refund real traffic, or charge again for what a replay had credited. Senders keep events
+    only for a while. A replay can be repeated, but not for minutes that have expired.
     """
     invoice, last = account[-1]
-    expired_until = max(timeline.floor, -((timeline.settings.retention_ms - timeline.time) // MINUTE_MS))
-    if count.start >= expired_until or not timeline.lost:
-        return False
-    if _has_older_epochs(count.epochs, last.epochs, expired_until):
+    if timeline.has_lost(invoice.position) and _lacks_events(count, account):
         return True
-    return timeline.has_lost(invoice.position) and _lacks_events(count, account)
+    expired_until = max(timeline.floor, -((timeline.settings.retention_ms - timeline.time) // MINUTE_MS))
+    return bool(timeline.lost) and _has_older_epochs(count.epochs, last.epochs, expired_until)
 
 
 def _has_older_epochs(now: Epochs, billed: Epochs, until: int) -> bool:

@@ -80,7 +80,8 @@ class Story:
             (f"e{first + n}", draw.choice(ADVERTISERS), self._some_minute(), draw.choice(PUBLISHERS))
             for n in range(count)
         ]
-        assert len(taken := await acts.send(self.cluster, [Click(*each) for each in new])) == count
+        taken = await acts.send(self.cluster, [Click(*each) for each in new])
+        assert len(taken) == count
         self.events += taken
 
     async def set_price(self):
@@ -194,17 +195,16 @@ class Story:
             await acts.revoke(self.cluster, token)
 
     async def _resend(self, kept):
-        """Senders have all their events. Only those that have expired may be rejected."""
+        """Most senders have all their events. Only those that have expired may be rejected."""
+        forgotten = self.draw.choice([None, None, None, *PUBLISHERS[:1]])
+        self.events = [each for each in self.events if each.publisher != forgotten or each in kept]
         taken = {*await acts.send(self.cluster, self.events), *kept}
         oldest = TODAY - self.retention_ms // MINUTE_MS + DAY_MINUTES
         rejected = [each for each in self.events if each not in taken and each.minute >= oldest]
-        assert all(each.minute < self.first_floor for each in rejected), "events within retention were rejected"
+        assert all(each.minute < self.cluster.timeline.floor for each in rejected), (
+            "events within retention were rejected"
+        )
         self.events = [each for each in self.events if each in taken]
-
-    @property
-    def first_floor(self):
-        """A log that began again has the floor of the last change, and a restored one that of its backup."""
-        return self.cluster.timeline.floor
 
     async def _repeat_rates(self, saved, is_restore):
         for advertiser in () if is_restore else ADVERTISERS:
@@ -262,11 +262,7 @@ class Story:
             billed = self._billed(advertiser)
             for period, amount in billed.items():
                 due, is_expiring = {self._cost(advertiser, period)}, period[0] < self._expired_until()
-                if (
-                    period in before
-                    and is_expiring
-                    and len(self._events_in(advertiser, period)) < counted[advertiser, period]
-                ):
+                if period in before and len(self._events_in(advertiser, period)) < counted[advertiser, period]:
                     due = {before[period]}
                     self.seen["periods that stay as billed"] += 1
                 elif period in before and is_expiring and self.seen["lost disks"]:
