@@ -227,7 +227,8 @@ def test_the_journal_has_all_that_no_recount_gives_again(tmp_path: Path) -> None
     old, new = Budgeted(tmp_path / "old", USD), Budgeted(tmp_path / "new", USD)
     old.limit(FIRST, day="2")
     old.credit("t1", "0.50")
-    digests, values = decisions.read(old.world.store, View.of(old.world.timeline, "a1"), set())
+    digests = decisions.read_digests(old.world.store, recorded := View.of(old.world.timeline, "a1"))
+    values = decisions.read_values(old.world.store, recorded, {*digests.values()})
     books = View.of(new.world.timeline, "a1")
     lacking = {key: values[digest] for key, digest in decisions.lacking(new.world.store, books, digests).items()}
     assert new.world.propose(decisions.book(new.world.store, 0, new.world.timeline, books, lacking))

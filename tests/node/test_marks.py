@@ -190,6 +190,7 @@ def test_after_trust_disks_senders_resend_and_nothing_alarms(start_cluster, tmp_
         wait_until(lambda: counted(cluster) == 21, "the events to be sent again")
         wait_until(lambda: cluster.status()["partitions"][0]["logs"] == logs)
         cluster.wait_healthy()
+        cluster.hours -= 1  # The last invoice was lost too, so it must be issued again before any other.
         assert verdicts(cluster, lost) == ["lost"] and verdicts(cluster, kept) and not holds_invoices(cluster)
 
 

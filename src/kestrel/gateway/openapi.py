@@ -41,6 +41,7 @@ class Operation:
 
 
 _EXEMPTION = record(partition=COUNT, rule=TEXT, first=COUNT, last=nullable(COUNT), to=nullable(TIME), **{"from": TIME})
+_LOST_INVOICE = record(id=TEXT, advertiser=TEXT, currency=TEXT, total=TEXT, to=TIME, **{"from": TIME})
 _WHO = {
     Access.ADMIN: "Needs an admin token.",
     Access.INGEST: "Needs an ingest or admin token.",
@@ -414,7 +415,13 @@ OPERATIONS = {
     ),
     "POST /v1/confirm": Operation(
         "Confirm a restore, and release all held invoices",
-        record(restore=FLAG, released=array(record(partition=COUNT, key=TEXT, cause=TEXT))),
+        record(
+            restore=FLAG,
+            released=array(record(partition=COUNT, key=TEXT, cause=TEXT)),
+            optional=dict.fromkeys(("withdrawn", "lost"), array(_LOST_INVOICE)),
+        ),
+        body=record(optional={"withdrawn": array(TEXT)}),
+        needs_body=False,
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
     "GET /livez": Operation("Ask whether this node's loop runs", record(live=FLAG)),
