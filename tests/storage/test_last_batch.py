@@ -14,7 +14,7 @@ from xxhash import xxh3_64_intdigest
 
 from kestrel.log.entry import Entry
 from kestrel.storage.wal import Wal
-from kestrel.storage.wal.format import MARK_NAME, Segment, UnknownFormat, unpack_mark
+from kestrel.storage.wal.format import MARK_NAME, MIRROR_AT, Segment, UnknownFormat, unpack_mark
 from tests.cluster import Etcd, event, wait_until
 from tests.log.test_mending import ENTRIES, ROUTE, Log, replica, talk
 from tests.node.test_lost_disks import advice, read, save
@@ -147,6 +147,41 @@ async def test_a_disk_that_loses_its_mark_with_its_batch_is_damaged(disk, boot, 
     wal.log(0).clear_damage()
     await settle(wal)
     assert not boot(files_of(wal)).log(0).damaged
+
+
+async def mirrored(wal, entries):
+    """The log's files after that many more commits."""
+    for _ in range(entries):
+        wal.log(0).append(Entry(wal.log(0).last + 1, 1, 0, True, b"x"))
+        await settle(wal)
+    return files_of(wal)
+
+
+def garbled(files, *sectors):
+    mark = bytearray(files[MARK_NAME])
+    for at in sectors:
+        mark[at : at + 512] = b"?" * len(mark[at : at + 512])
+    return files | {MARK_NAME: bytes(mark)}
+
+
+@pytest.mark.parametrize("sector", [0, MIRROR_AT])
+async def test_one_garbled_sector_of_a_mirrored_mark_is_no_damage_and_hides_none(disk, boot, sector):
+    """Bug 2094."""
+    (wal := boot(disk.at_acknowledgement)).mirror_mark()
+    earlier, files = await mirrored(wal, 1), await mirrored(wal, 1)
+    for mark in files[MARK_NAME], earlier[MARK_NAME]:  # A power cut may leave the other sector as it was.
+        log = boot(garbled(files | {MARK_NAME: mark}, sector)).log(0)
+        assert (log.last, log.damaged) == (5, False)
+    assert boot(garbled(earlier | {MARK_NAME: files[MARK_NAME]}, sector)).log(0).damaged
+    assert boot(garbled(files, 0, MIRROR_AT)).log(0).damaged
+
+
+async def test_a_mark_has_no_mirror_before_level_8_and_none_that_falls_behind(disk, boot):
+    wal = boot(disk.at_acknowledgement)
+    assert len((await mirrored(wal, 1))[MARK_NAME]) == 32
+    wal.mirror_mark()
+    mark = (await mirrored(boot(await mirrored(wal, 1)), 1))[MARK_NAME]
+    assert mark[:32] == mark[MIRROR_AT:]
 
 
 async def test_a_mark_that_was_deleted_comes_back_with_the_next_file(tmp_path):

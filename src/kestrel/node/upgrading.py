@@ -24,6 +24,7 @@ async def shut_out_previous_release(node: Node) -> None:
         await asyncio.sleep(until_tick(LOOK_EVERY_S))
     node.network.drop_peers_below(node.view.level)
     await asyncio.to_thread(identity.claim_folder, node.config, node.view.cluster)
+    node.wal.mirror_mark()
     await asyncio.Event().wait()
 
 

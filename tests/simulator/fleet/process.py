@@ -115,6 +115,9 @@ class Wal(disk.Wal):
     def delete_remains(self):
         pass
 
+    def mirror_mark(self):
+        pass
+
 
 class Threads:
     """Each job runs whole, a moment later, unless its process has died by then."""

@@ -20,6 +20,8 @@ VERSION = 1
 MARK_NAME = "synced"
 MARK_VERSION = 2
 """A mark of version 1 has the same fields, but was not synced before its batch was acknowledged."""
+MIRROR_AT = 4096
+"""From level 8 on, the mark is repeated here, in another sector. Either copy covers all that was acknowledged."""
 
 _FIELDS = struct.Struct("<4sBB?xIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
@@ -252,13 +254,18 @@ def unpack_entry(data: memoryview, segment: Segment, offset: int) -> Entry:
     return Entry(frame.position, frame.records, frame.time, frame.kind == Kind.EVENTS, frame.body)
 
 
-def pack_mark(number: int, offset: int) -> bytes:
+def pack_mark(number: int, offset: int, is_mirrored: bool = False) -> bytes:
     fields = _MARK.pack(MAGIC, MARK_VERSION, number, offset)
-    return fields + _CHECKSUM.pack(xxh3_64_intdigest(fields))
+    mark = fields + _CHECKSUM.pack(xxh3_64_intdigest(fields))
+    return mark.ljust(MIRROR_AT, b"\0") + mark if is_mirrored else mark
 
 
 def unpack_mark(data: bytes) -> Mark | None:
-    """None if it is missing or damaged."""
+    """None if it is missing or damaged, and so is its mirror. A power cut may leave either of them a commit behind."""
+    return max(filter(None, map(_unpack_one_mark, (data, data[MIRROR_AT:]))), default=None)
+
+
+def _unpack_one_mark(data: bytes) -> Mark | None:
     fields, checksum = data[: _MARK.size], data[_MARK.size : _MARK.size + _CHECKSUM.size]
     if checksum != _CHECKSUM.pack(xxh3_64_intdigest(fields)):
         return None

@@ -34,6 +34,7 @@ class Recovered:
     damaged: bool
     is_marked: bool
     """Whether the mark covers all that was found. If not, none of it may be acknowledged before the next commit."""
+    is_mirrored: bool
 
 
 def recover(directory: Path) -> Recovered:
@@ -42,7 +43,7 @@ def recover(directory: Path) -> Recovered:
     Raises `UnreadableLog` or `OSError` if it can't see all that is on the disk. It may then be tried again.
     """
     segments = _list(directory)
-    found_mark = format.unpack_mark(_read(directory / format.MARK_NAME, from_disk=True))
+    found_mark = format.unpack_mark(marks := _read(directory / format.MARK_NAME, from_disk=True))
     mark = found_mark or Mark(0, 0)
     findings = _Findings()
     for segment in segments:
@@ -74,7 +75,9 @@ def recover(directory: Path) -> Recovered:
     for head, _, _ in logs.values():
         head.torn |= is_old
     is_marked = not is_old and end <= (mark.number, mark.offset)
-    return Recovered(segments, max(mark.number, end[0]) + 1, logs, bool(damage), is_marked)
+    return Recovered(
+        segments, max(mark.number, end[0]) + 1, logs, bool(damage), is_marked, len(marks) > format.MIRROR_AT
+    )
 
 
 def last_positions_in(path: Path) -> dict[int, int]:

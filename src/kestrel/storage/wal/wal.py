@@ -74,6 +74,11 @@ class Wal:
         if self._space.low:  # There may be no room even for the first commit.
             self._space.thin(self._due_for_thinning(self._segments[:-1]), self._bases())
         self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
+        self._writer.is_mirrored = recovered.is_mirrored
+
+    def mirror_mark(self) -> None:
+        """From the next commit on, and for good. Only at level 8, since 0.7.0 would leave the mirror behind."""
+        self._writer.is_mirrored = True
 
     @property
     def full(self) -> bool:

@@ -1,7 +1,6 @@
 """The thread that writes and syncs batches, one at a time. `journal/log-writer.md` has what each step costs."""
 
 import contextlib
-import errno
 import logging
 import os
 import queue
@@ -37,6 +36,8 @@ class Writer:
         """Why the current batch is waiting."""
         self.lost: Segment | None = None
         """A file that someone deleted while it was being written."""
+        self.is_mirrored = False
+        """Whether the mark has a mirror. Once it has, that must never fall behind."""
         self._directory = directory
         self._space = space
         self._file_bytes = file_bytes
@@ -139,11 +140,11 @@ class Writer:
     def _write_mark(self, number: int, offset: int) -> None:
         """Writes and syncs it in one call. Unlike a sync, that can be repeated, since it writes the whole file again.
 
-        The mark lies in one sector, which a power cut leaves old or new. Appending to the log relies on that too.
+        The mark lies in one sector, which a power cut should leave old or new. The mirror is for one that it garbles.
         """
-        mark = pack_mark(number, offset)
-        if os.pwrite(self._mark, mark, 0) < len(mark):
-            raise OSError(errno.EIO, f"only a part of {MARK_NAME} was written")
+        mark, written = pack_mark(number, offset, self.is_mirrored), 0
+        while written < len(mark):
+            written += os.pwrite(self._mark, mark[written:], written)
 
     def _finish_file(self) -> None:
         """Cuts off the unused space, which recovery would take for damage in any file but the last."""
