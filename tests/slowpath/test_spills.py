@@ -135,13 +135,14 @@ def test_a_run_that_comes_during_a_spill_makes_that_needless(tmp_path: Path) -> 
 
 def test_without_room_on_the_disk_the_ids_stay_until_there_is(tmp_path: Path, monkeypatch) -> None:
     store, fold = FileStore(tmp_path), Fold(Settings())
-    keys, minute = fresh_keys(np.random.default_rng(1), 200), np.full(100, MIDNIGHT)
+    keys, minute = fresh_keys(np.random.default_rng(1), 200), np.full(10, MIDNIGHT)
     with monkeypatch.context() as full:
         full.setattr(disk, "free_bytes", lambda _: spills.DISK_FOR_STEPS)
-        for some in keys[:100], keys[100:]:
+        for some in np.split(keys, 20):
             fold.ids.mark_keys(some, minute)
             spill_if_crowded(store, fold.ids)
-    assert in_tables(fold) == 200
+        assert runs.write_run(store, 0, fold, (0, 1), range(10**6), 0, PLAIN) is None
+    assert in_tables(fold) == 200 and len(fold.ids._tables) == 2
     spill_if_crowded(store, fold.ids)
     assert in_tables(fold) == 0 and fold.ids.mark_keys(keys, np.full(200, MIDNIGHT)).all()
 

@@ -67,7 +67,8 @@ def write_run(
     if (contents := fold.ids.seal(generations.start, LEAST_IDS)) is None:
         return None
     (name, path), is_large = store.new(partition, RUN_SUFFIX), contents.ids >= TRICKLED_IDS
-    disk.require_room(path.parent, contents.ids * contents.width + FREE_DISK_BYTES)
+    if disk.free_bytes(path.parent) < contents.ids * contents.width + FREE_DISK_BYTES:
+        return None  # The next run covers these ids.
     table = (tallies := fold.counter.tallies).table(counted_from, dictionaries=True, shelf=False)
     end = int(table["minute"].to_numpy().max(initial=counted_from)) + 1
     try:

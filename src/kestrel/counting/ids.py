@@ -385,9 +385,13 @@ class Ids:
         self.runs = sorted(runs, key=lambda run: -run.end)
 
     def begin_spill(self) -> Leaving:
-        """Chooses the generation with the most ids in memory. Its tables still answer, but take no further ids."""
+        """Chooses the generation with the most ids in memory. Its tables still answer, but take no further ids.
+
+        After a failure it chooses the same tables, or each attempt would leave another for every event to search.
+        """
         generation = max({table.generation for table in self._tables}, key=self._held)
         tables = [table for table in self._tables if table.generation == generation and table.held]
+        tables = [table for table in tables if table.is_leaving] or tables
         for table in tables:
             table.is_leaving = True
         self._spare, self._expected = [], min(self._expected, max(_LEAST_IDS, self._held(generation) * 5 // 4))

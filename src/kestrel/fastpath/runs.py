@@ -10,7 +10,7 @@ from kestrel.archive.runs import discard_run, open_run, wanted_runs
 from kestrel.archive.spills import is_crowded, write_spills
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
-from kestrel.errors import KestrelError
+from kestrel.errors import KestrelError, Unavailable
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef, RunRef
 
@@ -69,12 +69,15 @@ async def keep_up(
 
 
 async def spill_while_crowded(store: FileStore, fold: Fold, using_ids: asyncio.Lock) -> None:
-    """The fold goes on judging events meanwhile. If this raises `OSError`, the ids stay in memory."""
+    """The fold goes on judging events meanwhile. If this raises, the ids stay in memory."""
     while True:
         async with using_ids:
             if not is_crowded(fold.ids):
                 return
             leaving = fold.ids.begin_spill()
-        spills = await asyncio.to_thread(write_spills, store, leaving, fold.ids.will_seal)
+        try:
+            spills = await asyncio.to_thread(write_spills, store, leaving, fold.ids.will_seal)
+        except OSError as error:
+            raise Unavailable(f"the disk of {store.root} takes no ids: {error.strerror}") from error
         async with using_ids:
             fold.ids.finish_spill(leaving, spills)
