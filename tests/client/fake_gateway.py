@@ -39,6 +39,8 @@ class FakeGateway:
         """If it is set, answers have marks. Their position is the number of events written."""
         self.kept: dict[str, int] = {}
         """How far it continues each earlier cluster."""
+        self.foreign: set[str] = set()
+        """The clusters that it has nothing to do with."""
         self.checks = 0
         self._tls = tls
 
@@ -99,8 +101,12 @@ class FakeGateway:
         self.checks += 1
         ends = self.kept | {str(self.cluster): len(self.written)}
         asked = map(marks.read, (await request.json())["marks"])
-        verdicts = ["kept" if each.places[0].position <= ends.get(each.cluster, 0) else "lost" for each in asked]
-        return web.json_response({"marks": verdicts})
+
+        def verdict(mark: marks.Mark) -> str:
+            is_kept = all(each.position <= ends.get(mark.cluster, 0) for each in mark.places)
+            return "foreign" if mark.cluster in self.foreign else "kept" if is_kept else "lost"
+
+        return web.json_response({"marks": list(map(verdict, asked))})
 
     async def _receipt(self, request: web.Request) -> web.Response:
         if self.receipt_problems:

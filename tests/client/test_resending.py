@@ -8,9 +8,11 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel import marks
-from kestrel.client import AsyncClient, SenderStats, kept, witness
+from kestrel.client import AsyncClient, SenderStats, diskqueue, kept, witness
+from kestrel.client.delivery import encode_event
 from kestrel.client.kept import DiskKept, Kept
 from kestrel.client.witness import Marks, Witness, read_marks
+from kestrel.marks import Verdict
 from tests.client.fake_gateway import FakeGateway, event
 
 FIRST = "f" * 12
@@ -88,6 +90,68 @@ async def test_pending_events_are_kept_once_they_are_saved(gateway, client, opti
     assert sorted(gateway.written) == written and sender.stats.rejected == 10
 
 
+async def test_pending_events_go_again_when_their_mark_is_lost(gateway, client, options):
+    """Bug 2012. A cluster at level 7 may leave their receipt open."""
+    gateway.verdict, gateway.receipts_due = lambda *_: "pending", False
+    sender = client.sender(**options)
+    await deliver(sender, range(30))
+    gateway.restore(0)
+    await sender.close()
+    assert {*gateway.written} == ids(30) and sender.stats == SenderStats(0, 30, 0, 0)
+
+
+@pytest.mark.parametrize("is_foreign", [True, False], ids=["an unrelated cluster", "a restore with a new secret"])
+async def test_pending_events_follow_a_queue_only_to_a_cluster_that_replaces_theirs(
+    gateway, client, tmp_path, is_foreign
+):
+    """Bug 2017."""
+    gateway.verdict, gateway.receipts_due = lambda *_: "pending", False
+    async with client.sender(queue_dir=tmp_path) as sender:
+        await deliver(sender, range(10))
+    gateway.restore(0)
+    gateway.verdict, gateway.receipt_problems = lambda *_: "saved", [404] * 100
+    gateway.foreign = {FIRST} if is_foreign else set()
+    async with client.sender(queue_dir=tmp_path) as sender:
+        await sender.flush(saved=True)
+    assert {*gateway.written} == ids(0 if is_foreign else 10) and not [*(tmp_path / "pending").iterdir()]
+    gateway.foreign = set()
+    await client.sender(queue_dir=tmp_path).close()
+    assert {*gateway.written} == ids(10)
+
+
+@pytest.mark.parametrize("harm", ["missing", "cut short", "of other events"])
+async def test_pending_events_without_a_sound_receipt_are_sent_again(gateway, client, tmp_path, harm):
+    """Release 0.7.0 stores no receipt, and ignores one that it finds."""
+    gateway.verdict, gateway.receipts_due = lambda *_: "pending", False
+    async with client.sender(queue_dir=tmp_path) as sender:
+        await deliver(sender, [0])
+    (receipt,) = tmp_path.glob("pending/*.receipt")
+    if harm == "missing":
+        receipt.unlink()
+    elif harm == "cut short":
+        receipt.write_bytes(receipt.read_bytes()[:-5])
+    else:
+        receipt.with_suffix(".events").write_bytes(diskqueue.HEADER + diskqueue.lines_of([encode_event(event(1))]))
+    gateway.verdict = lambda *_: "saved"
+    await client.sender(queue_dir=tmp_path).close()
+    assert gateway.written == ["e0", "e1" if harm == "of other events" else "e0"]
+    assert not [*(tmp_path / "pending").iterdir()]
+
+
+async def test_a_settled_run_vouches_only_for_the_positions_that_were_checked(gateway, client):
+    """Bug 2011. The run has lost its positions after 100, and a higher mark of it turns up later."""
+    watching, low, high = Witness(client.transport), seen({(0, 1): 100}), seen({(0, 1): 200})
+    later = seen({(0, 2): 2**32})
+
+    async def ask(texts):
+        return {text: Verdict.LOST if text == high[0].text else Verdict.KEPT for text in texts}
+
+    watching.ask = ask
+    assert not await watching.find_lost([Marks(low + later)])
+    (merged := Marks(high + later)).forget_settled(watching.settled)
+    assert await watching.find_lost([Marks(low + later), merged]) == {high[0].text}
+
+
 async def test_the_next_sender_of_a_queue_resends_and_deletes_what_it_has_copied(gateway, client, tmp_path):
     async with client.sender(queue_dir=tmp_path) as sender:
         await deliver(sender, range(40))
@@ -118,7 +182,7 @@ async def test_gateways_without_marks_are_never_asked(gateway, client, options):
     assert (gateway.checks, sender.stats.saved) == (0, 20)
 
 
-async def test_a_gateway_that_lacks_the_endpoint_causes_no_resend(gateway, client, options, monkeypatch):
+async def test_a_missing_endpoint_causes_a_warning_and_no_resend(gateway, client, options, monkeypatch, caplog):
     call = client.transport.call
 
     async def to_nowhere(request, timeout):
@@ -129,6 +193,7 @@ async def test_a_gateway_that_lacks_the_endpoint_causes_no_resend(gateway, clien
     async with client.sender(**options) as sender:
         await deliver(sender, range(20))
     assert sender.stats == SenderStats(0, 0, 20, 0) and len(gateway.written) == 20
+    assert caplog.text.count("would go unnoticed, since POST /v1/marks fails") == 1  # Bug 2243.
 
 
 @pytest.mark.parametrize(

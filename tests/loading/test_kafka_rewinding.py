@@ -101,15 +101,26 @@ async def test_the_error_names_the_offset(brokers, tmp_path, monkeypatch):  # no
     assert brokers.committed() == 0
 
 
-def test_a_quiet_consumer_of_many_logs_keeps_a_mark_of_each():
+@pytest.mark.parametrize("logs", [40, 200])
+def test_a_quiet_consumer_of_many_logs_keeps_a_mark_of_each(logs):
+    """Bug 2015, with 200. Each answer names one log, and they come an hour apart."""
     history, dice, last = Offsets(1, 0), random.Random(1), {}
-    for second in range(1, 400):
-        last[log := dice.randrange(40)] = second
-        history.note(read_marks([marks.write("f" * 12, second * 1000, {(log, 1): second}) + "." + "s" * 24]))
-        history.durable = second
+    names = [dice.randrange(2**31, 2**32) for _ in range(logs)]
+    for hour in range(1, 700):
+        last[log := dice.randrange(logs)] = hour
+        places = {(log, names[log]): (log << 32) + hour}
+        history.note(read_marks([marks.write("f" * 12, hour * 3_600_000, places) + "." + "s" * 24]))
+        history.durable = hour
         metadata = history.metadata()
-    (later := Offsets(2, second)).take_earlier(metadata)
-    texts = [text for _, each in later.spans for text in each.texts()]
-    for log, kept in ((log, dice.randrange(second)) for log, second in last.items()):
-        lost = {text for text in texts if (place := marks.read(text).places[0]).log == log and place.position > kept}
+    (later := Offsets(2, hour)).take_earlier(metadata)
+    places = {text: marks.read(text).places for _, each in later.spans for text in each.texts()}
+    for log, kept in ((log, (log << 32) + dice.randrange(hour)) for log, hour in last.items()):
+        lost = {text for text in places if any(each.log == log and each.position > kept for each in places[text])}
         assert later.without(lost).durable < last[log]
+
+
+def test_a_running_consumer_keeps_the_marks_that_its_metadata_has_no_room_for():
+    history = Offsets(1, 0)
+    texts = [marks.write("f" * 12, log, {(log, 2**31): 1 + (log << 32)}) + ".s" for log in range(1000)]
+    history.note(read_marks(texts))
+    assert 0 < len(history.metadata()) <= offsets.METADATA_BYTES and history.without({texts[0]})

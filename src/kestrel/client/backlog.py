@@ -6,11 +6,19 @@ from collections.abc import Callable, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 from kestrel.client.delivery import Rejection
 
 BATCHES_IN_REQUEST = 4
 """Batches that have piled up leave together, up to the size of this many full ones."""
+
+
+class Receipt(NamedTuple):
+    """What a cluster has given for a batch of pending events."""
+
+    text: str
+    marks: list[str]
 
 
 @dataclass(eq=False)
@@ -115,6 +123,13 @@ class Backlog:
 
     def keep_files(self, batch: Batch, sources: Iterable[Batch]) -> None:
         """The batch has no durable copy of its own, so the files that its events came from stay until it is dropped."""
+
+    def note_receipt(self, batch: Batch, events: Sequence[bytes], receipt: Receipt) -> None:
+        """Stores it beside the batch, for the next sender."""
+
+    def take_receipted(self) -> list[tuple[Batch, Receipt]]:
+        """The batches that an earlier sender has left with a receipt."""
+        return []
 
     def has_before(self, moment: float, ignored: Set[Batch]) -> bool:
         """Whether any event taken by then may still be here."""

@@ -3,6 +3,8 @@
 Each batch is one file: the line `kestrel-queue 1`, then a line `CRC32 JSON` for each event, with the checksum in 8 hex
 digits. A file is only appended to, unless a `put` fails and blanks its line. It is deleted once all its events have an
 outcome or lie in another file.
+
+`N.receipt` holds a `_ReceiptFile` in JSON, for the pending events in `N.events`. Without it, those are sent again.
 """
 
 import fcntl
@@ -10,22 +12,37 @@ import os
 import re
 import time
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence, Set
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import Literal
 
-from kestrel.client.backlog import Backlog, Batch
+import msgspec
+
+from kestrel.client.backlog import Backlog, Batch, Receipt
 from kestrel.client.delivery import Rejection
 from kestrel.errors import Conflict, Invalid
 from kestrel.storage.disk import sync_path
 
 MAGIC = b"kestrel-queue "
 HEADER = MAGIC + b"1\n"
-SUFFIX = ".events"
+SUFFIX, _RECEIPT_SUFFIX = ".events", ".receipt"
 
 _locks: set[int] = set()
+
+
+class _ReceiptFile(msgspec.Struct):
+    format: Literal[1]
+    checksum: int
+    """Of the events. Earlier releases leave this file behind, and may give its number to other events."""
+    receipt: str
+    marks: list[str]
+
+
+def _checksum(events: Sequence[bytes]) -> int:
+    return zlib.crc32(b"\n".join(events))
 
 
 def _forget_locks() -> None:
@@ -113,6 +130,27 @@ class DiskBacklog(Backlog):
 
     def keep_files(self, batch: Batch, sources: Iterable[Batch]) -> None:
         self._need(batch, {path for source in sources for path in source.files})
+
+    def note_receipt(self, batch: Batch, events: Sequence[bytes], receipt: Receipt) -> None:
+        path = self._path(batch).with_suffix(_RECEIPT_SUFFIX)
+        with suppress(OSError):
+            append(path, msgspec.json.encode(_ReceiptFile(1, _checksum(events), *receipt)))
+            self._unsynced |= {path, self._directory}
+        self._need(batch, {path})
+
+    def take_receipted(self) -> list[tuple[Batch, Receipt]]:
+        found, waiting = [], {self._path(batch).with_suffix(_RECEIPT_SUFFIX): batch for batch in self._waiting}
+        for path in sorted(self._directory.glob(f"[0-9]*{_RECEIPT_SUFFIX}")):
+            with suppress(KeyError, ValueError):
+                batch, stored = waiting[path], msgspec.json.decode(path.read_bytes(), type=_ReceiptFile)
+                if stored.checksum == _checksum(self.read(batch)[0]):
+                    self._need(batch, {path})
+                    self._taken.add(batch)
+                    found.append((batch, Receipt(stored.receipt, stored.marks)))
+                    continue
+            path.unlink()
+        self._waiting = deque(batch for batch in self._waiting if batch not in self._taken)
+        return found
 
     def _store_copy(self, batch: Batch, events: Sequence[bytes], sources: Sequence[Batch]) -> None:
         try:

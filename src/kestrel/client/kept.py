@@ -18,7 +18,7 @@ from typing import Literal
 import msgspec
 
 from kestrel.client import diskqueue
-from kestrel.client.witness import Marks, Run, Seen, cheapest_merge, read_marks
+from kestrel.client.witness import Marks, Seen, Settled, cheapest_merge, read_marks
 from kestrel.limits import MIB
 from kestrel.times import now_ms
 
@@ -79,7 +79,7 @@ class Kept:
             self._open = None
             self._note_whole(span)
 
-    def trim(self, room: int, settled: Set[Run] = frozenset()) -> None:
+    def trim(self, room: int, settled: Settled | None = None) -> None:
         now, room = now_ms(), self._usable(room)
         while self.spans and self.spans[0].last_ms < now - MARKS_KEPT_MS:
             self._discard(self.spans[0])
@@ -91,14 +91,14 @@ class Kept:
                     self.seal()
                 self._empty(span)
         if len(self.spans) > _EMPTY_SPANS and not self.spans[_EMPTY_SPANS].size:
-            self._merge_empty_spans(settled)
+            self._merge_empty_spans(settled or {})
 
-    def _merge_empty_spans(self, settled: Set[Run]) -> None:
+    def _merge_empty_spans(self, settled: Settled) -> None:
         empty = [span for span in self.spans if not span.size and span is not self._open]
         while len(empty) > _EMPTY_SPANS:
             first = empty[index := cheapest_merge([span.marks for span in empty])]
             first.marks.merge((second := empty.pop(index + 1)).marks)
-            first.marks.forget(first.marks.ended_runs() & settled)
+            first.marks.forget_settled(settled)
             first.count, first.last_ms = first.count + second.count, second.last_ms
             self._note_whole(first)
             self._discard(second)

@@ -3,12 +3,14 @@
 import asyncio
 import heapq
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 
 from kestrel.client.errors import may_pass
 from kestrel.client.transport import Request, Transport, segment
+from kestrel.client.witness import Run, Seen
 from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.marks import Verdict
 
 POLL_S = 0.5
 ASKED_AT_ONCE = 32
@@ -18,7 +20,10 @@ OUTSTANDING = 50_000
 """With this many receipts open, an import waits for the cluster to catch up, and a sender merges the oldest."""
 
 Ended = Callable[[bool], None]
-"""Told whether a receipt's events were saved. If not, the cluster has lost them, as in a restore."""
+"""Told whether a receipt's events were saved. If not, the cluster has lost them, as in a restore.
+
+Events that an unrelated cluster has acknowledged count as saved, since they don't belong in this one."""
+AskMarks = Callable[[list[str]], Awaitable[dict[str, Verdict]]]
 
 
 async def is_saved(transport: Transport, receipt: str, timeout: float) -> bool:
@@ -33,6 +38,7 @@ class _Open:
     receipt: str
     count: int
     ended: Ended | None
+    marks: Sequence[Seen]
     since: float = field(default_factory=time.monotonic)
     ask_at: float = 0.0
 
@@ -40,8 +46,8 @@ class _Open:
 class Receipts:
     """Open receipts, each followed by itself: one of a partition that is down must not hold up the others."""
 
-    def __init__(self, transport: Transport, timeout: float) -> None:
-        self._transport = transport
+    def __init__(self, transport: Transport, timeout: float, ask_marks: AskMarks | None = None) -> None:
+        self._transport, self._ask_marks = transport, ask_marks
         self._timeout = timeout
         self._open: dict[_Open, None] = {}
         self.pending = 0
@@ -51,10 +57,10 @@ class Receipts:
     def full(self) -> bool:
         return len(self._open) >= OUTSTANDING
 
-    def add(self, receipts: Iterable[tuple[str, int]], ended: Ended | None = None) -> None:
+    def add(self, receipts: Iterable[tuple[str, int]], ended: Ended | None = None, marks: Sequence[Seen] = ()) -> None:
         """Without `ended`, a lost receipt is an error."""
         for receipt, count in receipts:
-            self._open[_Open(receipt, count, ended)] = None
+            self._open[_Open(receipt, count, ended, marks)] = None
             self.pending += count
 
     async def collect(self) -> None:
@@ -78,6 +84,9 @@ class Receipts:
             if each.ended is None or not may_pass(error):
                 raise
             saved, ended = False, isinstance(error, Conflict | NotFound)
+            if isinstance(error, NotFound) and each.marks and self._ask_marks:  # The cluster has another secret.
+                verdicts = (await self._ask_marks([mark.text for mark in each.marks])).values()
+                saved, ended = Verdict.FOREIGN in verdicts, Verdict.UNKNOWN not in verdicts
         if not ended:
             now = time.monotonic()
             each.ask_at = now + min((now - each.since) / 8, LONGEST_WAIT_S, self._timeout / 2)
@@ -86,11 +95,19 @@ class Receipts:
         return True
 
     def give_up_oldest(self) -> None:
-        """Ends a tenth of them as if they were lost. Not during `collect`."""
+        """Ends a tenth of them as if they were lost."""
         for each in list(self._open)[: 1 + len(self._open) // 10]:
             self._end(each, saved=False)
 
+    def give_up_runs(self, runs: Set[Run]) -> None:
+        """Ends those with a mark of these runs as if they were lost."""
+        for each in list(self._open):
+            if any(run in runs for mark in each.marks for run, _ in mark.positions):
+                self._end(each, saved=False)
+
     def _end(self, each: _Open, saved: bool) -> None:
+        if each not in self._open:  # It was given up while it was being asked about.
+            return
         del self._open[each]
         self.pending -= each.count
         self.saved += each.count if saved else 0

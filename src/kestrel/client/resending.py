@@ -2,13 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
 from kestrel.client.kept import Kept, Span
-from kestrel.client.witness import Seen, Witness
+from kestrel.client.witness import Run, Seen, Witness, read_marks
 
 log = logging.getLogger("kestrel.client")
 
@@ -41,17 +41,19 @@ class Resending:
         kept: Kept,
         witness: Witness,
         requeue: Callable[[list[bytes]], Awaitable[bool]],
+        requeue_pending: Callable[[Set[Run]], None],
         on_lost: Callable[[Lost], None],
     ) -> None:
         """`requeue` puts events among those that wait, and says whether they are synced there."""
         self.kept, self._witness, self._requeue, self._on_lost = kept, witness, requeue, on_lost
+        self._requeue_pending = requeue_pending
         self.is_busy = False
         """It has found a loss, and has yet to requeue all of it."""
         self._begun = self._ended = 0
         self._woken = asyncio.Event()
 
     def note(self, saved: Sequence[bytes], seen: Sequence[Seen], sent_at: float) -> None:
-        """For each answer. Its pending events are kept later, once they are saved."""
+        """For each answer. Its pending events join the kept ones later, once they are saved."""
         self.kept.add(saved, seen)
         self._witness.note(seen, sent_at)
 
@@ -72,6 +74,7 @@ class Resending:
             if self._witness.is_due:
                 self._begun += 1
                 if lost := await self._witness.find_lost([span.marks for span in self.kept.spans]):
+                    self._requeue_pending({run for mark in read_marks(lost) for run, _ in mark.positions})
                     await self._resend(self.kept.lost(lost))
                 self._ended = self._begun
             with suppress(TimeoutError):

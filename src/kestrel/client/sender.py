@@ -8,7 +8,7 @@ Events wait in one of five backlogs, each with requests of its own:
 - What is left over moves to the retries, which back off and try until a gateway answers.
 - What a gateway refuses again moves to the refused, which try for as long as it takes. So a partition that is down
   delays only its own advertisers' events.
-- Pending ones are held until their receipt says saved, and are sent again if it is lost.
+- Pending ones are held until their receipt says saved, and are sent again if it or their mark is lost.
 - Those that were rejected for a cause that may pass are deferred: tried again slowly, with nothing waiting for them.
 
 Saved events are kept while there is room, and join the pending ones' backlog if a mark shows that they were lost.
@@ -31,7 +31,7 @@ from pathlib import Path
 from traceback import walk_stack
 from typing import Self, TypedDict, TypeVar
 
-from kestrel.client.backlog import Backlog, Batch
+from kestrel.client.backlog import Backlog, Batch, Receipt
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
@@ -138,12 +138,13 @@ class AsyncSender:
         self.has_queue = bool(queue_dir)
         self._linger = linger
         self._concurrency = concurrency
-        self._backlogs, kept = _open_backlogs(batch_bytes, self._buffer_bytes, queue_dir)
+        self._backlogs, kept, receipted = _open_backlogs(batch_bytes, self._buffer_bytes, queue_dir)
         self._fresh, self._retries, self._refused, self._held, self._deferred = self._backlogs
         self._owed = self._backlogs[:-1]
         """Those that `flush` waits for."""
         self._has_untried_deferred = self._deferred.count > 0
-        self._resending = Resending(kept, Witness(transport), self._requeue, on_lost)
+        self._receipts = Receipts(transport, timeout, (witness := Witness(transport)).ask)
+        self._resending = Resending(kept, witness, self._requeue, self._receipts.give_up_runs, on_lost)
         self._refused_at: dict[bytes, float] = {}
         self._rest = Rest()
         self._pending: set[Batch] = set()
@@ -153,13 +154,15 @@ class AsyncSender:
         self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
         self._syncs = Syncs(self._backlogs, self._lock)
         self._collecting = asyncio.Lock()
-        self._receipts = Receipts(transport, timeout)
         self._saved = self._resent = self._flushing = 0
         self._rejected = self._deferred.count
         self._retry_at = dict.fromkeys(self._backlogs, 0.0)
         self._piece_sizes: dict[Backlog, PieceSize] = {}
         self._obstacle: Exception | None = None
         self._failure: BaseException | None = None
+        for batch, receipt in receipted:
+            self._follow(batch, receipt.text, seen := read_marks(receipt.marks))
+            kept.add([], seen)
         self.closed = False
         self._task = asyncio.get_running_loop().create_task(self._run())
 
@@ -513,15 +516,20 @@ class AsyncSender:
                 if not synced:
                     target.keep_files(copy, batches)
                 target.put_back(copy)
-            for receipt, indexes in zip(parcel.delivery.receipts, receipted, strict=True):
-                held = self._held.hold([events[index] for index in indexes], batches)
-                self._pending.add(held)
-                self._pending_count += held.count
-                self._receipts.add([receipt], partial(self._receipt_ended, held, seen))
+            for (receipt, _), indexes in zip(parcel.delivery.receipts, receipted, strict=True):
+                held = self._held.hold(pending := [events[index] for index in indexes], batches)
+                if seen:
+                    self._held.note_receipt(held, pending, Receipt(receipt, parcel.marks))
+                self._follow(held, receipt, seen)
             for batch in batches:
                 backlog.drop(batch)
             self._saved += parcel.delivery.saved
             self._rejected += rejected
+
+    def _follow(self, held: Batch, receipt: str, seen: list[Seen]) -> None:
+        self._pending.add(held)
+        self._pending_count += held.count
+        self._receipts.add([(receipt, held.count)], partial(self._receipt_ended, held, seen), seen)
 
     def _sort_out(self, source: Backlog, parcel: Parcel, resting: list[bytes]) -> dict[Backlog, list[bytes]]:
         """Where each of the parcel's leftovers waits next."""
@@ -603,10 +611,11 @@ class AsyncSender:
 
 def _open_backlogs(
     batch_bytes: int, buffer_bytes: int, queue_dir: str | os.PathLike[str] | None
-) -> tuple[list[Backlog], Kept]:
+) -> tuple[list[Backlog], Kept, list[tuple[Batch, Receipt]]]:
+    """Also gives the pending batches that an earlier sender has left."""
     names = "fresh", "retries", "refused", "pending", "deferred"
     if queue_dir is None:
-        return [Backlog(batch_bytes) for _ in names], Kept(buffer_bytes)
+        return [Backlog(batch_bytes) for _ in names], Kept(buffer_bytes), []
     backlogs: list[Backlog] = []
     users: Counter[Path] = Counter()
     with ExitStack() as undo:
@@ -614,5 +623,6 @@ def _open_backlogs(
             backlogs.append(DiskBacklog(batch_bytes, Path(queue_dir, name).absolute(), users))
             undo.callback(backlogs[-1].close)
         kept = DiskKept(buffer_bytes, Path(queue_dir, "kept").absolute())
+        receipted = backlogs[names.index("pending")].take_receipted()
         undo.pop_all()
-    return backlogs, kept
+    return backlogs, kept, receipted

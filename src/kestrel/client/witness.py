@@ -4,16 +4,15 @@ import logging
 import math
 import random
 import time
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 
 from kestrel import marks
-from kestrel.client.errors import may_pass
 from kestrel.client.transport import Request, Transport
-from kestrel.errors import Invalid, KestrelError, Unavailable
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
 from kestrel.marks import MARKS_IN_CHECK, Verdict
 
 log = logging.getLogger("kestrel.client")
@@ -21,6 +20,8 @@ log = logging.getLogger("kestrel.client")
 EVERY_S = 15.0
 """A sender that sees nothing change asks about this often, since it may get no answers from the log that went back."""
 SOONEST_S = 1.0
+WARN_AFTER_S, WARN_EVERY_S = 30.0, 600.0
+"""Of checks that fail. One that a proxy refuses warns at once."""
 _CHECK_CHARACTERS = 16_000
 _SKIP_BITS = 31
 """A log that skips positions skips at least twice as many as these bits count."""
@@ -28,6 +29,8 @@ _CLOSE_MS = 60_000
 
 Run = tuple[str, int, int, int]
 """A cluster, a log, its run and its position's high bits. Within one, a surviving position vouches for lower ones."""
+Settled = Mapping[Run, int]
+"""How far runs were whole after they had ended. A later loss of those positions would take the log's later runs too."""
 
 
 class Seen(NamedTuple):
@@ -84,6 +87,9 @@ class Marks:
         for run in runs:
             self.highest.pop(run, None)
 
+    def forget_settled(self, settled: Settled) -> None:
+        self.forget([run for run in self.ended_runs() if self.highest[run][0] <= settled.get(run, 0)])
+
     def has_any(self, texts: Set[str]) -> bool:
         return any(mark.text in texts for _, mark in self.highest.values())
 
@@ -110,8 +116,8 @@ class Witness:
         self._checked_at = self._due_at = -math.inf
         self._failures = 0
         self._has_warned = False
-        self.settled: set[Run] = set()
-        """Runs that were still whole after they had ended. A loss of one would take the log's later runs too."""
+        self._failing_since, self._warn_at = math.inf, -math.inf
+        self.settled: dict[Run, int] = {}
 
     @property
     def is_due(self) -> bool:
@@ -142,27 +148,26 @@ class Witness:
         for span in spans:
             whole.merge(span)
         ended = whole.ended_runs()
-        self.settled &= ended
+        self.settled = {run: position for run, position in self.settled.items() if run in ended}
         self._latest = {key: each for key, each in self._latest.items() if each[0] in whole.highest}
-        whole.forget(self.settled)
-        verdicts = await self._ask(whole.texts())
+        whole.forget_settled(self.settled)
+        verdicts = await self.ask(whole.texts())
         if Verdict.FOREIGN in verdicts.values() and not self._has_warned:
             self._has_warned = True
             log.warning("an unrelated cluster acknowledged earlier events, so they are not sent to this one")
         if Verdict.LOST in verdicts.values():
             texts = [text for span in spans for text in span.texts()]
-            verdicts = await self._ask([*dict.fromkeys(texts)])
+            verdicts = await self.ask([*dict.fromkeys(texts)])
             self.settled.clear()
         else:
-            self.settled |= {
-                run for run in ended - self.settled if verdicts[whole.highest[run][1].text] is Verdict.KEPT
-            }
+            asked = ((run, *whole.highest[run]) for run in ended & whole.highest.keys())
+            self.settled |= {run: position for run, position, mark in asked if verdicts[mark.text] is Verdict.KEPT}
         self._failures = self._failures + 1 if Verdict.UNKNOWN in verdicts.values() or texts else 0
         if self._failures:
             self._due_at = min(self._due_at, time.monotonic() + SOONEST_S * min(self._failures, EVERY_S))
         return {text for text, verdict in verdicts.items() if verdict is Verdict.LOST}
 
-    async def _ask(self, texts: list[str]) -> dict[str, Verdict]:
+    async def ask(self, texts: list[str]) -> dict[str, Verdict]:
         verdicts = dict.fromkeys(texts, Verdict.UNKNOWN)
         try:
             for some in _in_requests(texts):
@@ -172,9 +177,17 @@ class Witness:
                     verdicts |= zip(some, msgspec.json.decode(reply.body, type=_Verdicts).marks, strict=True)
                 except ValueError:
                     raise Unavailable(f"{reply.gateway} did not answer about marks; is it a Kestrel gateway?") from None
+                self._failing_since = math.inf
         except (KestrelError, OSError) as error:  # A revoked token stops the sender only once it has events to send.
-            log.log(logging.DEBUG if may_pass(error) else logging.WARNING, "can't check marks: %s", error)
+            self._note_failure(error)
         return verdicts
+
+    def _note_failure(self, error: Exception) -> None:
+        self._failing_since = min(self._failing_since, now := time.monotonic())
+        is_outage = isinstance(error, Unavailable | Overloaded | OSError) and now < self._failing_since + WARN_AFTER_S
+        if not is_outage and now >= self._warn_at:
+            self._warn_at = now + WARN_EVERY_S
+            log.warning("a loss of acknowledged events would go unnoticed, since POST /v1/marks fails: %s", error)
 
 
 def _in_requests(texts: list[str]) -> Iterator[list[str]]:

@@ -1,25 +1,28 @@
 """What a consumer may commit for one of Kafka's partitions, and where it goes back to after a loss. Pure.
 
 The commit's metadata holds *spans*: an offset, and the marks of all that was acknowledged from there until the next
-span began. Older spans are joined to fit, so a rewind goes somewhat further back than the loss.
+span began. To fit, marks are packed and older spans are joined, so a rewind goes somewhat further back than the loss.
 """
 
 from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
+from itertools import count
 from typing import Literal
 
 import msgspec
 
-from kestrel.client.witness import Marks, Run, Seen, cheapest_merge, read_marks
-from kestrel.marks import read, write
+from kestrel.client.kept import MARKS_KEPT_MS
+from kestrel.client.witness import Marks, Run, Seen, Settled, cheapest_merge, read_marks
+from kestrel.marks import write
+from kestrel.timeline.stripes import is_stripe
 
 METADATA_BYTES = 4000
 """Brokers take 4,096 by default."""
 SUSPECT_MESSAGES, UNREADABLE_MESSAGES = 10, 1000
 """Of invalid messages in a row. From the first number on none is committed, and at the second it stops."""
 _MOST_SPANS = 24
-_OUTLIVED_MS = 24 * 3_600_000
-"""A mark that is this much older than its span's newest is of a log that has ended, or that gets none of its events."""
+_STRIPE_KEPT_MS = 24 * 3_600_000
+"""A stripe whose mark is this much older than its span's newest has ended. Stripes come and go, and would fill it."""
 
 
 class _Metadata(msgspec.Struct):
@@ -27,10 +30,24 @@ class _Metadata(msgspec.Struct):
     spans: list[tuple[int, list[str]]]
 
 
-def _halved(text: str) -> list[str]:
-    """A mark of half of its logs, if it has several. That still shows a restore. Unsigned, it raises no alarm."""
-    cluster, time, places = read(text)
-    return [write(cluster, time, {each[:2]: each.position for each in places[1::2]})] if len(places) > 1 else []
+def _packed(marks: Marks, most: int | None = None) -> list[str]:
+    """The newest mark, and one unsigned mark for all other runs. With `most`, only so many runs, all unsigned."""
+    whole, packs = marks.texts()[-1:] if most is None else [], dict[tuple[str, int], dict[tuple[int, int], int]]()
+    newest_first = sorted(marks.highest.items(), key=lambda item: -item[1][1].time)
+    for (cluster, log, run, _), (position, mark) in newest_first[:most]:
+        if mark.text not in whole:  # A mark has one position for each run, so a run with a skip needs another mark.
+            index = next(n for n in count() if (log, run) not in packs.get((cluster, n), ()))
+            packs.setdefault((cluster, index), {})[log, run] = position
+    return [*(write(cluster, marks.time, places) for (cluster, _), places in packs.items()), *whole]
+
+
+def _outlived(marks: Marks) -> list[Run]:
+    ages = ((run, marks.time - mark.time) for run, (_, mark) in marks.highest.items())
+    return [run for run, age in ages if age > (_STRIPE_KEPT_MS if is_stripe(run[1]) else MARKS_KEPT_MS)]
+
+
+def _encode(spans: Iterable[tuple[int, list[str]]]) -> str:
+    return msgspec.json.encode(_Metadata(1, list(spans))).decode()
 
 
 @dataclass
@@ -93,24 +110,21 @@ class Offsets:
         offset = min(self.committable, *(offset for offset, _ in self.spans[first:]))
         return Offsets(self.generation, offset, spans=self.spans[:first])
 
-    def metadata(self, settled: Set[Run] = frozenset(), most_bytes: int = METADATA_BYTES) -> str:
-        """Ends the open span, and joins others until they fit. Only a last span that is too long drops needed marks."""
+    def metadata(self, settled: Settled | None = None, most_bytes: int = METADATA_BYTES) -> str:
+        """Ends the open span. Only if a single span is too long even when packed does the text lack needed marks."""
         self._open, spans = None, self.spans
-        while True:
-            texts = [(offset, marks.texts()) for offset, marks in spans]
-            text = msgspec.json.encode(_Metadata(1, texts)).decode() if spans else ""
-            if len(text) <= most_bytes and len(spans) <= _MOST_SPANS:
-                return text
-            if len(spans) > 1:
-                (offset, marks), (later_offset, later) = spans[(at := cheapest_merge([m for _, m in spans])) : at + 2]
-                marks.merge(later)
-                marks.forget(marks.ended_runs() & settled)
-                marks.forget([run for run, (_, mark) in marks.highest.items() if mark.time < marks.time - _OUTLIVED_MS])
-                spans[at : at + 2] = [(min(offset, later_offset), marks)]
-            elif texts and texts[0][1]:
-                marks, oldest = spans[0][1], texts[0][1][0]
-                marks.forget([run for run, (_, mark) in marks.highest.items() if mark.text == oldest])
-                if not marks.highest:
-                    marks.add(read_marks(_halved(oldest)))
-            else:
-                return ""
+        while spans:
+            for form in (Marks.texts, _packed) if len(spans) <= _MOST_SPANS else ():
+                if len(text := _encode((offset, form(marks)) for offset, marks in spans)) <= most_bytes:
+                    return text
+            if len(spans) == 1:
+                break
+            (offset, marks), (later_offset, later) = spans[(at := cheapest_merge([m for _, m in spans])) : at + 2]
+            marks.merge(later)
+            marks.forget_settled(settled or {})
+            marks.forget(_outlived(marks))
+            spans[at : at + 2] = [(min(offset, later_offset), marks)]
+        most = len(spans[0][1].highest) if spans else 0
+        while most and len(text := _encode([(spans[0][0], _packed(spans[0][1], most))])) > most_bytes:
+            most = most * most_bytes // len(text)
+        return text if most else ""
