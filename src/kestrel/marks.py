@@ -34,7 +34,7 @@ class Verdict(StrEnum):
 class Place(NamedTuple):
     log: int
     run: int
-    """Changes whenever the log has stood still, after which positions may be used again. 0 below level 7."""
+    """The name of the log's history. It changes whenever positions may be used again. 0 below level 7."""
     position: int
 
 

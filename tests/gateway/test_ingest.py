@@ -119,15 +119,17 @@ def test_a_receipt_is_saved_once_every_partition_has_archived_it(web, stage):
     receipt = post(web, ndjson(event(0, campaign="pending"), event(1, 1, campaign="pending"), event(2, 2))).json[
         "receipt"
     ]
-    assert receipt == Receipts(SECRET, stage.leaders, "ours", str).issue({0: 100, 1: 101})
+    assert receipt == Receipts(SECRET, None, "ours", str).issue(0, {(0, 0): (100, 100), (1, 0): (101, 101)})
     for stage.archived, saved in (99, False), (100, False), (101, True):
         assert web.connect().call("GET", f"/v1/receipts/{receipt}").json == {"saved": saved}
     assert web.connect().call("GET", f"/v1/receipts/{receipt[:-1]}").status == 404
 
 
-def test_a_receipt_of_another_cluster_with_the_same_secret_is_never_saved(web, stage):
+@pytest.mark.parametrize("run", [1, 2**16], ids=["format 2", "format 3"])
+def test_a_receipt_of_another_cluster_with_the_same_secret_is_never_saved(web, stage, run):
     stage.archived = 100
-    ours, source, other = (Receipts(SECRET, None, name, str).issue({0: 7}) for name in ("ours", "backed up", "wiped"))
+    names = "ours", "backed up", "wiped"
+    ours, source, other = (Receipts(SECRET, None, name, str).issue(1, {(0, run): (7, 7)}) for name in names)
     format_1 = Signer(SECRET, "receipt").sign("r1.gQAH")
     statuses = [web.connect().call("GET", f"/v1/receipts/{each}").status for each in (ours, source, format_1, other)]
     assert statuses == [200, 200, 200, 409]

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.cluster.acknowledged import Acknowledged
-from kestrel.log.candidate import LEAST_SKIP
-from kestrel.log.route import Loss, Route
+from kestrel.cluster import holds
+from kestrel.ingest.acknowledged import Acknowledged
+from kestrel.log.route import Route
+from kestrel.partition.submit import Result
 from kestrel.troubles import Troubles
 from tests.cluster import Etcd, event, wait_until
 from tests.node.test_lost_disks import advice
@@ -66,6 +67,9 @@ def test_a_gateway_exposes_the_loss_of_what_it_acknowledged(start_cluster, tmp_p
         else:
             wait_until(lambda: cluster.send([event("third")], node=0).status == 200, "a takeover")
             wait_until(lambda: are_all_led(cluster.status(0)), "the takeovers of any stripes")
+            cluster.cut_power(0, 1, 2)  # Bug 2016: the route now names only this harmless skip.
+            cluster.restart(0, 1, 2)
+            wait_until(lambda: cluster.send([event("third")], node=0).status == 200, "a second takeover")
             cluster.resume(gateway)
             send("fourth")
             wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
@@ -88,19 +92,34 @@ def test_its_disk_exposes_the_loss_if_the_gateway_went_down_too(start_cluster, t
         cluster.restart(gateway)
         wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
         wait_until(lambda: not kept.exists(), "the note to go")
-        cluster.restart(gateway)
+        assert cluster.cli("cluster", "confirm").returncode == 0
         wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
 
 
-@pytest.mark.parametrize(("end", "ordered", "alarms"), [(99, False, 1), (100, False, 0), (99, True, 0)])
-@pytest.mark.parametrize("saved_since", [False, True])
-def test_neither_a_plain_power_cut_nor_an_accepted_loss_raises_the_alarm(end, ordered, alarms, saved_since):
-    loss = Loss(3, end, end, end + LEAST_SKIP, ordered)
-    view, troubles = SimpleNamespace(routes={0: Route(0, (), 3, loss=loss)}), Troubles("gateway")
-    view.has_ended = lambda log: False
-    acknowledged = Acknowledged(view, troubles)
-    acknowledged.note(0, 100, 0)
-    if saved_since:
-        acknowledged.note(0, loss.resume + 5, 0)
-    acknowledged.review()
-    assert len(troubles) == alarms
+@pytest.mark.parametrize("is_held", [False, True], ids=["an accepted loss", "an unexplained one"])
+async def test_it_asks_whenever_a_route_or_a_run_changes_and_reports_only_what_holds_invoices(monkeypatch, is_held):
+    async def call(home, request, *_):
+        asked.append([(each.log, each.position) for each in request.claims])
+        return [index for index, each in enumerate(request.claims) if each.position in lost]
+
+    async def read(view):
+        return held
+
+    held, asked, lost, ended = [holds.Hold(0, "", "")] * is_held, [], set(), set()
+    monkeypatch.setattr(holds, "read", read)
+    monkeypatch.setattr(holds, "known", lambda view: held)
+    view, troubles = SimpleNamespace(routes={0: Route(0, ())}, has_ended=ended.__contains__), Troubles("gateway")
+    acknowledged = Acknowledged(view, SimpleNamespace(call=call), troubles)
+    for log, run, position in (0, 1, 10), (0, 1, 20), (0, 2, 30), (0, 2, 40), (1024, 1, 50):
+        acknowledged.note(log, Result("done", position=position, run=run))
+        await acknowledged.review()
+    assert asked == [[(0, 10)], [(0, 20), (0, 30)], [(0, 40), (1024, 50)]] and not troubles
+    view.routes[0] = Route(0, (), term=2)
+    lost.add(50)
+    ended.add(1024)
+    for _ in range(2):
+        await acknowledged.review()
+    assert (len(asked), len(troubles)) == (4, is_held)
+    held.clear()
+    await acknowledged.review()
+    assert not troubles

@@ -270,6 +270,14 @@ def test_saved_events_follow_a_queue_only_to_a_cluster_that_replaces_theirs(star
         assert verdicts(restored, of_rebuilt) == ["lost"]
 
 
+def test_a_full_check_of_marks_that_name_many_logs_is_answered(start_cluster):
+    """Bug 2018. One question to the leader takes fewer claims."""
+    cluster = start_cluster("--partitions", "1")
+    own, time_ms, (place,) = marks.read(kept := acknowledge(cluster, "e"))
+    stripes = [{(1024 * serial, place.run): 1 + number for serial in range(1, 41)} for number in range(255)]
+    assert verdicts(cluster, *(marks.write(own, time_ms, each) for each in stripes), kept) == ["lost"] * 255 + ["kept"]
+
+
 def test_what_is_no_mark_of_this_cluster_raises_no_alarm(start_cluster):
     cluster = start_cluster("--partitions", "1")
     own, now = marks.read(acknowledge(cluster, "e")).cluster, int(time.time() * 1000)

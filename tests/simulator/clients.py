@@ -17,13 +17,13 @@ from kestrel.counting.routing import share_indexes
 from kestrel.counting.text import Text
 from kestrel.epochs import orders
 from kestrel.errors import KestrelError
-from kestrel.partition.marks import Claim
-from kestrel.partition.submit import MOVED, Archived, Outcome, Part, Result, Submit
+from kestrel.partition.claims import Claim
+from kestrel.partition.submit import MOVED, Outcome, Part, Result, Submit
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query
 from kestrel.timeline.stripes import home_of, is_stripe
 from tests.simulator import custom_rule
-from tests.simulator.oracle import require
+from tests.simulator.oracle import receipt_of, require
 from tests.simulator.process import call
 
 ADVERTISERS = ["acme", "bolt", "crux"]
@@ -118,14 +118,14 @@ class Sender:
         events, outcomes = [events[i] for i in kept], [outcomes[i] for i in kept]
         require(max(outcomes, default=0) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
         for event in events:
-            world.oracle.acknowledged(log, event, result.position)
+            world.oracle.acknowledged(log, event, result)
         if result.position:
             world.oracle.claims.append(
                 (Claim(log, result.position, result.log_time, result.run, result.run > 0), events)
             )
         world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
         if any(outcomes):
-            while await self._insist(number, Archived(log, result.position)) < result.position:
+            while await self._insist(number, receipt_of(log, result)) < result.position:
                 await asyncio.sleep(2)
             world.oracle.saved[number] += events
 

@@ -29,6 +29,10 @@ def _key(entry):
     return entry.position, entry.count, entry.time, bytes(entry.payload)
 
 
+def receipt_of(log, result):
+    return Archived(log, result.position, 0, result.run, result.log_time)
+
+
 class Oracle:
     def __init__(self, world):
         self.world = world
@@ -156,8 +160,9 @@ class Oracle:
         earlier.append((position, event, minute, late, duplicate))
         self.records[partition].append(earlier[-1])
 
-    def acknowledged(self, partition, event, position):
-        self._receipts.append((Archived(partition, position), event))
+    def acknowledged(self, partition, event, result):
+        position = result.position
+        self._receipts.append((receipt_of(partition, result), event))
         if is_stripe(partition):
             return self.merger.acknowledged(partition, event, position)
         namesakes = self._namesakes[identity(event)]

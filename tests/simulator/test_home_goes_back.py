@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kestrel.cluster import layouts
 from kestrel.errors import Conflict, NotLeader, Unavailable
-from kestrel.partition.submit import Archived, Outcome
+from kestrel.partition.submit import Outcome
 from kestrel.serving import source
 from kestrel.stripes import survivors
 from kestrel.stripes.gathering import Gatherer
@@ -20,6 +20,7 @@ from tests.simulator import going_back, settings
 from tests.simulator.checking import Broken
 from tests.simulator.clients import Reader, log_of
 from tests.simulator.disasters import images_of, kill_all, restart_on
+from tests.simulator.oracle import receipt_of
 from tests.simulator.process import call
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import soon
@@ -41,7 +42,7 @@ async def receipt_of_a_late_event(scene, name):
     log = log_of(event, scene.number, [each.number for each in scene.timeline.spread.stripes])
     result = await scene.sender._submit(replace(*scene.sender._route([event]), partition=log))
     assert list(result.outcomes) == [Outcome.PENDING]
-    return Archived(log, result.position)
+    return receipt_of(log, result)
 
 
 async def check_lost(scene, cursor, receipt):

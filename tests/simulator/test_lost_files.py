@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.schedule import number_ranges
 from kestrel.errors import Conflict, Unavailable
-from kestrel.partition.submit import Archived, Outcome
+from kestrel.partition.submit import Outcome
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.lost_files import DESCRIBED, accept_loss, describe_absences
 from kestrel.timeline.absences import Absence
@@ -17,7 +17,7 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Missing
 from kestrel.timeline.timeline import Timeline
 from tests.simulator.lost_files import lose
-from tests.simulator.oracle import Broken
+from tests.simulator.oracle import Broken, receipt_of
 from tests.simulator.process import call
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import leading, order, soon
@@ -119,7 +119,7 @@ def test_an_accepted_loss_keeps_counts_and_epoch_and_lets_a_replay_finish():
         assert INCOMPLETE in (await scene.reader.read("acme", True, scene.leader.name)).windows
         assert list((await scene.sender.offer(scene.event("c", world.start_ms))).outcomes) == [Outcome.LOST_ARCHIVE]
         with pytest.raises(Conflict, match=name):
-            await call(world, "client", scene.leader.name, Archived(scene.number, held.position), 2)
+            await call(world, "client", scene.leader.name, receipt_of(scene.number, held), 2)
 
     simulate(SEED, story)
 

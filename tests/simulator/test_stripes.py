@@ -15,7 +15,7 @@ from kestrel.log.messages import Fitness
 from kestrel.partition.home import Home
 from kestrel.partition.shard import EARLY_S, Shard
 from kestrel.partition.stripe import StripeShard
-from kestrel.partition.submit import Archived, Outcome, Part, Submit
+from kestrel.partition.submit import Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
 from kestrel.stripes import ending, gathering, recounting, reporting
 from kestrel.timeline import records
@@ -26,6 +26,7 @@ from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.checking import Broken, require
 from tests.simulator.clients import Reader
 from tests.simulator.disasters import images_of, kill_all, restart_on
+from tests.simulator.oracle import receipt_of
 from tests.simulator.process import Background, Session, call
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED, Scene
@@ -477,7 +478,7 @@ def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():
         assert scene.timeline.has_lost(cursor) and not scene.timeline.has_lost(sound_cursor)
         assert scene.timeline.spread.stripes[0].number != log and (await scene.window())[2] == 2
         with pytest.raises(Conflict, match="lost"):
-            await call(world, "client", scene.leader.name, Archived(log, late.position), 2)
+            await call(world, "client", scene.leader.name, receipt_of(log, late), 2)
         await scene.send("a", "c")
         await scene.end_with(3)
 

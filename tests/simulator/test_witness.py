@@ -60,18 +60,18 @@ def test_outdated_and_empty_disks_wait_for_a_true_one_through_any_number_of_rest
 def test_positions_that_were_lost_unseen_are_never_used_again():
     async def story(world):
         scene = await settled(world)
-        number, old, kept = scene.number, images_of(world, scene.number), leading(world, scene.number).timeline.position
+        number, old, kept = scene.number, images_of(world, scene.number), world.oracle.claims[-1][0]
         world.meta_full = True
         await scene.send("b")
-        lost = leading(world, number).timeline.position
+        lost = world.oracle.claims[-1][0]
         restart_on(world, number, old)
         world.meta_full = False
         sealed = world.oracle.sealed
         world.oracle.sealed = lambda route, lossy: sealed(route, lossy=True)
         await scene.send(*"cdefghijkl")
-        await call(world, "client", scene.leader.name, Archived(number, kept), 5)
+        await call(world, "client", scene.leader.name, Archived(number, kept.position, run=kept.run), 5)
         with pytest.raises(Conflict):
-            await call(world, "client", scene.leader.name, Archived(number, lost), 5)
+            await call(world, "client", scene.leader.name, Archived(number, lost.position, run=lost.run), 5)
 
     simulate(SEED, story)
 

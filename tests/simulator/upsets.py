@@ -87,7 +87,7 @@ class Upsets(Faults):
         if events and (result := await sender._submit(replace(*sender._route(events), partition=log))).status == "done":
             for event, outcome in zip(events, result.outcomes or bytes(len(events)), strict=True):
                 if outcome <= Outcome.PENDING:
-                    world.oracle.acknowledged(log, event, result.position)
+                    world.oracle.acknowledged(log, event, result)
 
 
 class HarmlessUpsets(Upsets):

@@ -7,7 +7,7 @@ import pytest
 from kestrel import marks
 from kestrel.errors import Invalid
 from kestrel.log.entry import Entry, Progress
-from kestrel.partition.marks import Claim, Loss, is_ordered, losses
+from kestrel.partition.claims import Claim, Loss, is_ordered, losses
 from kestrel.settings import Settings
 from kestrel.timeline import pauses
 from kestrel.timeline.pauses import Pause

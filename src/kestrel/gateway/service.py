@@ -14,7 +14,6 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from kestrel import resources
 from kestrel.cluster import agencies
-from kestrel.cluster.acknowledged import Acknowledged
 from kestrel.cluster.changes import added_types
 from kestrel.cluster.config import Role
 from kestrel.configure import types
@@ -34,6 +33,7 @@ from kestrel.http.messages import Request, Response, json_response, problem
 from kestrel.http.server import Server
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
+from kestrel.ingest.acknowledged import Acknowledged
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.marks import CHECK_BYTES, Marks
@@ -61,7 +61,7 @@ class Front:
         self.server.is_overloaded = self._is_overloaded
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
-        self._acknowledged = Acknowledged(node.view, node.control.troubles)
+        self._acknowledged = Acknowledged(node.view, node.leaders, node.control.troubles)
         self._types = ClusterTypes(node.view, node.network)
         types.install(node, self._types)
         self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.view, node.network)

@@ -38,9 +38,9 @@ _REST_S = 0.01
 
 class Context(NamedTuple):
     settings: Settings
-    issue_receipt: Callable[[Mapping[int, Positions]], str]
+    issue_receipt: Callable[[int, Positions], str]
     rejections: Rejections
-    note_committed: Callable[[int, int, int], None] = lambda partition, position, time: None
+    note_committed: Callable[[int, Result], None] = lambda log, result: None
     note_date: Callable[[str], None] = lambda date: None
     """Takes the `Date` of a request whose events were not all taken."""
     added_types: Callable[[], tuple[str, ...]] = tuple
@@ -167,7 +167,7 @@ class RequestGroup:
         self._unusual = set(invalid)
         self._have_moved: bool | None = None
         """Whether all events that were not taken went to logs that a resize has stopped."""
-        self._positions: dict[int, dict[int, Positions]] = {}
+        self._positions: dict[int, dict[tuple[int, int], tuple[int, int]]] = {}
         self._reached: dict[tuple[int, int], int] = {}
         """The highest position that was acknowledged, by log and run."""
         self._reached_at = 0
@@ -195,8 +195,8 @@ class RequestGroup:
         if (result.status != "done" or result.reason) and self._context.take_refused(batch, result):
             return
         del self.unsettled[batch]
-        self._context.note_committed(batch.chunk.partition, result.position, result.log_time)
         if result.position:
+            self._context.note_committed(batch.chunk.partition, result)
             key = batch.chunk.partition, result.run
             self._reached[key] = max(result.position, self._reached.get(key, 0))
             self._reached_at, self._mark = max(self._reached_at, result.log_time), None
@@ -300,12 +300,9 @@ class RequestGroup:
         self._codes[ordinals] = codes
         self._unusual.update(self._requests_of(ordinals[codes.nonzero()[0]]))
         for request in self._requests_of(ordinals[codes == Outcome.PENDING.value]):
-            positions = self._positions.setdefault(request, {})
-            if (earlier := positions.get(chunk.partition)) is None:
-                positions[chunk.partition] = result.position
-            else:
-                known = (result.position, earlier) if isinstance(earlier, int) else (result.position, *earlier)
-                positions[chunk.partition] = min(known), max(known)
+            positions, key = self._positions.setdefault(request, {}), (chunk.partition, result.run)
+            known = result.position, *positions.get(key, ())
+            positions[key] = min(known), max(known)
 
     def _mixed_answer(self, index: int) -> Response:
         request, invalid = self.exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
@@ -338,7 +335,7 @@ class RequestGroup:
             having(Outcome.REFUSED),
             having(_UNCONFIRMED),
             rejected,
-            self._context.issue_receipt(positions) if positions else None,
+            self._context.issue_receipt(self._reached_at, positions) if positions else None,
         )
         answer.mark = self._current_mark() if answer.saved or answer.pending else None
         if (answer.refused or answer.unconfirmed) and (date := request.headers.get("date")):

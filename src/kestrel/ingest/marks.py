@@ -18,7 +18,8 @@ from kestrel.http.tokens import Signer
 from kestrel.keyring import Keyring
 from kestrel.limits import KIB
 from kestrel.marks import CLUSTER_CHARACTERS, MARKS_IN_CHECK, Verdict
-from kestrel.partition.marks import CheckClaims, Claim
+from kestrel.partition.claims import Claim
+from kestrel.partition.marks import CheckClaims
 from kestrel.timeline.stripes import home_of
 
 CHECK_BYTES = 256 * KIB
@@ -28,7 +29,7 @@ _ASK_S = 2.0
 _LONGEST_MARK = 32 * KIB
 """Room for 2,000 logs."""
 _MOST_WAITING = 4096
-"""Claims for one partition. Judging as many holds its leader's loop for about 20 ms."""
+"""Claims for one partition. A question has up to twice as many. Judging these holds a leader's loop for about 20 ms."""
 
 _Lost = asyncio.Future[set[Claim] | None]
 """None if the leader did not answer."""
@@ -62,8 +63,7 @@ class Marks:
         by_home = defaultdict[int, set[Claim]](set)
         for claim in (claim for own in claims if isinstance(own, list) for claim in own):
             by_home[home_of(claim.log)].add(claim)
-        asked = {home: self._ask(home, own) for home, own in by_home.items()}
-        lost = {home: await asyncio.shield(answer) for home, answer in asked.items()}
+        lost = await self._find_lost({home: list(own) for home, own in by_home.items()})
 
         def verdict(own: list[Claim] | Verdict) -> Verdict:
             if isinstance(own, Verdict):
@@ -89,12 +89,24 @@ class Marks:
         is_proof = mark.cluster == own and self._signer.verify(text) is not None
         return [Claim(log, position, mark.time, run, is_proof and run > 0) for log, run, position in mark.places]
 
-    def _ask(self, home: int, claims: set[Claim]) -> _Lost:
+    async def _find_lost(self, by_home: dict[int, list[Claim]]) -> dict[int, set[Claim] | None]:
+        """None for a home that did not answer. A home with very many claims gets several questions in turn."""
+        lost = {home: set[Claim]() for home in by_home}
+        for start in range(0, max(map(len, by_home.values()), default=0), _MOST_WAITING):
+            some = {home: by_home[home][start : start + _MOST_WAITING] for home in lost}
+            for home, answer in [(home, self._ask(home, own)) for home, own in some.items() if own]:
+                if (found := await asyncio.shield(answer)) is None:
+                    del lost[home]
+                else:
+                    lost[home] |= found
+        return {home: lost.get(home) for home in by_home}
+
+    def _ask(self, home: int, claims: list[Claim]) -> _Lost:
         """The answer comes from a question that is sent after this call."""
         waiting, answer = self._waiting.get(home) or (set(), _Lost())
-        if len(waiting) + len(claims) > _MOST_WAITING:
+        if len(waiting) >= _MOST_WAITING:
             raise Overloaded("this gateway has too many marks to check; ask again shortly, or about fewer")
-        waiting |= claims
+        waiting.update(claims)
         self._waiting[home] = waiting, answer
         self._wanted[home].set()
         return answer

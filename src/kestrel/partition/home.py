@@ -132,6 +132,7 @@ class Home(Shard):
         elif screened is None and self.scopes([each.part for each in self.intake.queued]):
             self.screen.wanted.set()
         else:
+            self.naming.precede_events(self._leader(), now, self.timeline)
             self.screen.written(self.intake.write(self._leader(), now, self.pressure(), self._terms(), screened))
 
     def _read_checkpoint(self) -> State:

@@ -253,6 +253,8 @@ class Replication:
     async def _archived(self, request: Archived) -> int:
         partition = self.node.leading(home_of(request.partition))
         await partition.confirm_leadership()
+        if receipts.is_lost(partition.timeline, request):
+            await partition.confirm()  # The next round may bring that position of a stripe.
         return receipts.archived(partition.timeline, request)
 
     async def _layout(self, request: layouts.AskLayout) -> layouts.Layout:

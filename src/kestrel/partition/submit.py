@@ -1,16 +1,18 @@
 """How a gateway hands events to the leaders on one node."""
 
+from collections.abc import Mapping
 from enum import IntEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.log.entry import Payload
 from kestrel.net.session import Session
 from kestrel.topics import topic
 
-Positions = int | tuple[int, int]
-"""What a receipt names in one partition: a position, or the first and last if its events lie in several entries."""
+Positions = Mapping[tuple[int, int], tuple[int, int]]
+"""What a receipt names: by log and run, where the first and the last entry with its events end."""
 
 MOVED = "moved: the partition's impressions go to other logs now"
 """The reason that tells a gateway to ask for the partition's layout."""
@@ -57,7 +59,7 @@ class Result(Struct, array_like=True, gc=False):
     kept_ms: int = 0
     """With `TOO_OLD`: how far back the partition reaches, which a change of retention alters."""
     run: int = 0
-    """For marks: `pauses.run_of` at the position."""
+    """For marks and receipts: `Timeline.run` at the position."""
 
 
 class Bounces:
@@ -102,3 +104,6 @@ class Archived(Struct):
     position: int = 0
     first: int = 0
     """The position of its first entry, if its events lie in several."""
+    run: Annotated[int, levels.Since(8)] = 0
+    time: Annotated[int, levels.Since(8)] = 0
+    """As in a `Claim`. 0 for a receipt from before the log's first named history."""

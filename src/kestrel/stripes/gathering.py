@@ -25,6 +25,7 @@ from kestrel.stripes import rules
 from kestrel.stripes.adding import Adder
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import STRETCH_BYTES, AskStretch, Report, RulesVersion
+from kestrel.timeline.effects.upgrades import level_record
 from kestrel.timeline.records import Announced, Gathered, Passed, Released
 from kestrel.timeline.stripes import Seat, Stamp, Stretch
 from kestrel.timeline.timeline import Timeline
@@ -166,6 +167,8 @@ class Gatherer:
         reached |= {number: (each.request.round[1], each.stamp) for number, each in whole.items()}
         oldest_round, as_of = min(reached.values())
         record = await self._add_up(basis, reports, as_of)
+        if timeline.level < 8 and any(each.histories for each in record.stretches):
+            await partition.propose(level_record(timeline, 8))  # A stripe has heard of the upgrade first.
         if switching != self._rounds.switching:
             return True
         if not await partition.propose(record, 1 + sum(each.events for each in record.stretches)):
@@ -233,6 +236,7 @@ class Gatherer:
             min(self._stretch_bytes, SCREENED_BYTES if may_screen(timeline) else STRETCH_BYTES),
             tuple(sorted(self._hopeless)),
             senders.horizon(self._node.now()) if (senders := self._partition.replica.watch.senders) else 0,
+            len(timeline.forfeits),
         )
 
     async def _ask(self, request: AskStretch) -> Report:

@@ -1,7 +1,10 @@
 """A home's question to a stripe in each round, and the answer."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.limits import MIB
 from kestrel.slowpath.failures import Failure
 from kestrel.timeline.records import Released
@@ -38,6 +41,8 @@ class AskStretch(Struct, frozen=True):
     """What stripes have reported since the last round."""
     senders_until: int = 0
     """While the home doubts a long gap, it wants to know the times of arriving events, up to this one."""
+    forfeits: Annotated[int, levels.Since(8)] = 0
+    """How many the home has. The stripe begins a new history after each."""
 
 
 class Report(Struct, frozen=True):

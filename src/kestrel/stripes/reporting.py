@@ -23,6 +23,7 @@ from kestrel.storage.store import Unfetchable
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import AskStretch, Report
 from kestrel.stripes.rules import Batch, Rules, RulesFailHere
+from kestrel.timeline.histories import in_stretch
 from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
 
@@ -110,7 +111,7 @@ class Reporter:
 async def _follow(partition: StripeShard, request: AskStretch) -> bool:
     """Logs the home's news, and confirms the leadership. Returns whether the stripe is broken."""
     state, stripe, loss = partition.state, request.stripe, partition.replica.route.loss
-    following = state.following
+    following, partition.naming.forfeits = state.following, request.forfeits
     broken = stripe.broken or bool(loss and loss.accepted_term) or state.timeline.has_lost(stripe.gathered)
     if request.released and request.released.stamp > following.stamp:
         _release(partition, request.released)
@@ -157,6 +158,7 @@ async def _report(partition: StripeShard, request: AskStretch, rules: Rules, bro
         late_hours=state.late_hours(start.position, through),
         is_trusted=bool(partition.lost_until),
         pauses=() if state.timeline.pauses == request.stripe.pauses else state.timeline.pauses,
+        histories=in_stretch(state.timeline.histories, after, through),
     )
     has_released = request.released is None or following.stamp >= request.released.stamp
     report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)

@@ -1,4 +1,4 @@
-"""Where a log stood still. They expose a log that has gone back and used its positions again, which skips nothing.
+"""Where a log stood still before its first named history. Only they can judge the marks of level 7.
 
 Log time never falls. So an entry that was acknowledged before a pause ended can't lie at or after the pause's position.
 The entries between two pauses are a *run*, named after the first one's time. Another history's runs have other names.

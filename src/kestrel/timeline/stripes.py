@@ -1,14 +1,16 @@
 """What a partition knows of its stripes, and a stripe of its partition, its *home*. See `docs/stripes.md`."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.counting.epoch import Exemption
 from kestrel.counting.shares import Share, overlap
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.histories import History
 from kestrel.timeline.pauses import Pauses
 
 MOST_HOMES = 1024
@@ -66,6 +68,7 @@ class Stretch(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     is_trusted: bool = False
     pauses: Pauses = ()
     """All of the stripe's, if they have changed."""
+    histories: Annotated[tuple[History, ...], levels.Since(8)] = ()
 
 
 def late_hours_of(stretches: Sequence[Stretch]) -> tuple[int, ...] | None:
@@ -213,6 +216,8 @@ class Spread(Struct, omit_defaults=True):
     current: Tally = Tally()
     pending: Tally = Tally()
     """Under the pending epoch."""
+    histories: Annotated[dict[int, list[History]], levels.Since(8)] = {}
+    """By stripe, also for those that have ended."""
 
     @property
     def takes_impressions(self) -> bool:

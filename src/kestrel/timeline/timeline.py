@@ -5,7 +5,7 @@ from typing import Any
 
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS
-from kestrel.timeline import checkpoint, pauses, records
+from kestrel.timeline import checkpoint, histories, pauses, records
 from kestrel.timeline.effects import (
     archiving,
     backups,
@@ -14,6 +14,7 @@ from kestrel.timeline.effects import (
     catalog,
     exemptions,
     following,
+    forfeits,
     losses,
     replays,
     retention,
@@ -25,7 +26,14 @@ from kestrel.timeline.effects import (
 from kestrel.timeline.prefix import Closing, Prefix
 from kestrel.timeline.records import Record
 
+
+def _begin_history(timeline: Prefix, record: records.Begun) -> bool:
+    histories.begin(timeline.histories, record.name, timeline.position, timeline.time, record.forfeits)
+    return True
+
+
 EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
+    records.Begun: _begin_history,
     records.Cutover: archiving.cut_over,
     records.Sealed: archiving.seal,
     records.Named: archiving.name_advertisers,
@@ -87,6 +95,11 @@ class Timeline(Prefix):
     def snapshot(self) -> Snapshot:
         return Snapshot(self.archived, self.archived_time, checkpoint.encode(self), self.position)
 
+    @property
+    def run(self) -> int:
+        """The name under which the last entry's events are acknowledged."""
+        return self.histories[-1].name if self.histories else pauses.run_of(self.pauses)
+
     def apply(self, entry: Entry) -> Record | None:
         """Advance by one committed entry. Returns its control record, if that took effect."""
         if not entry.position <= self.position + 1 <= entry.last:
@@ -100,15 +113,18 @@ class Timeline(Prefix):
             self.lost.append((entry.position - 1, entry.last))
             self.lost_at = 0
             self.pauses = tuple(each for each in self.pauses if each.position < entry.position)
+            histories.cut(self.histories, entry.position - 1)
             # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
             self.closings = [Closing(each.until, min(each.through, entry.position - 1)) for each in self.closings]
             if self.following:  # Until its home has checked that no gathered record is gone.
                 self.following.accepting = False
         if self.lost and not self.lost_at and self.level >= 6:
             self.lost_at = entry.time
-        if entry.time - self.time >= pauses.LEAST_MS and self.level >= 7:
+        if entry.time - self.time >= pauses.LEAST_MS and self.level >= 7 and not self.histories:
             self.pauses = pauses.with_pause(self.pauses, entry.position, entry.time, entry.time - self.time)
         self.position, self.time = entry.last, entry.time
+        if entry.events and self.histories:
+            self.histories[-1] = self.histories[-1].ending_at(entry.last)
         if is_skip:
             stripes.undo_openings(self, entry.position - 1)
         if self.announced:
@@ -119,6 +135,8 @@ class Timeline(Prefix):
         self.table.removed.clear()
         if not EFFECTS[type(record)](self, record):
             return None
+        if self.absent and self.level >= 8 and not self.following:
+            forfeits.note_forfeits(self)
         if self.refolded == self.position and not isinstance(record, records.Opened):
             stripes.recount_all(self)  # What made the home's folds outdated did the same to the stripes' counts.
         return record

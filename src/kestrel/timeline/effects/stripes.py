@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from kestrel.settings import END_OF_TIME
-from kestrel.timeline import records
+from kestrel.timeline import histories, records
 from kestrel.timeline.effects.exemptions import exempt_from
 from kestrel.timeline.prefix import Closing, Prefix
 from kestrel.timeline.stripes import (
@@ -40,6 +40,8 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
         stripe.gathered, stripe.barrier = stretch.through, stretch.barrier or stripe.barrier
         stripe.lost += stretch.lost
         stripe.is_trusted, stripe.pauses = stripe.is_trusted or stretch.is_trusted, stretch.pauses or stripe.pauses
+        if stretch.histories:
+            histories.go_on(spread.histories.setdefault(stripe.number, []), stretch.histories)
     if events:
         size = max(len(record.counts) + len(record.pending or b""), *(each.size for each in stretches))
         ends = tuple((each.through, each.events) for each in stretches[-len(spread.stripes) :])
