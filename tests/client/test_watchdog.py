@@ -1,14 +1,17 @@
 import asyncio
+import math
 import time
 
 import pytest
 
+from kestrel.client import AsyncClient
 from kestrel.client.gateways import Gateways
 from kestrel.client.watchdog import Patience, Watchdog, find_better, rivals_of
+from tests.client.fake_gateway import FakeGateway, event
 from tests.simulator.loop import VirtualLoop
 
 OWN, SIBLING, OTHER = "http://a:1", "http://a:2", "http://b:1"
-NEVER = 2.0, False
+NEVER = math.inf, False
 
 
 @pytest.mark.parametrize(
@@ -20,17 +23,18 @@ NEVER = 2.0, False
         ((0.01, False), (0.01, True), OTHER, 0.02),
         ((0.5, True), (0.01, True), OTHER, 0.21),
         pytest.param((0.6, True), (0.2, True), None, 0.6, id="all are busy, or the client is far away"),
-        pytest.param(NEVER, (1.2, True), None, 2.0, id="all are so overloaded that some run out of time"),
+        pytest.param(NEVER, (0.6, True), OTHER, 2.4, id="bug 2097: the others are very busy with its work"),
+        pytest.param((4.5, True), (1.2, True), None, 4.5, id="all are so overloaded that some take seconds"),
         pytest.param((0.9, False), (1.2, True), OTHER, 1.4, id="a clear no counts, however slow the others are"),
         pytest.param((0.01, False), (0.01, False), None, 0.02, id="none is ready"),
         pytest.param(NEVER, NEVER, None, 2.2, id="the client is cut off"),
     ],
 )
 def test_a_gateway_is_left_only_for_one_that_proves_better(own, other, better, within_s, monkeypatch):
-    async def is_ready(url):
+    async def is_ready(url, allowed_s):
         seconds, ready = own if url == OWN else other
-        await asyncio.sleep(seconds)
-        return ready
+        await asyncio.sleep(min(seconds, allowed_s))
+        return ready and seconds <= allowed_s
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         monkeypatch.setattr("time.monotonic", runner.get_loop().time)
@@ -53,10 +57,10 @@ def test_a_steady_stream_leaves_a_lifeless_gateway_unasked(
 ):
     questions, left = [], []
 
-    async def is_ready(url):
+    async def is_ready(url, allowed_s):
         questions.append(url)
         seconds, ready = own if url == OWN else (0.6, True)
-        await asyncio.sleep(seconds)
+        await asyncio.sleep(min(seconds, allowed_s))
         return ready
 
     async def follow():
@@ -119,3 +123,24 @@ def test_a_sender_uses_other_gateways_for_a_while_once_one_has_dismissed_it():
     for url in "well", "proxy":
         gateways.failed(url, time.monotonic())
     assert gateways.any_ready and gateways.choose() == "slow"
+
+
+async def test_a_silent_gateway_gets_no_events_until_it_shows_life(monkeypatch):
+    """Bug 2097. Each request that probed it came seconds late."""
+
+    async def is_ready(url, _):
+        probed.append(url)
+        return has_woken
+
+    monkeypatch.setattr("kestrel.client.gateways.FIRST_REST_S", 0.001)
+    probed, has_woken = [], False
+    async with FakeGateway() as frozen, FakeGateway() as well, AsyncClient([frozen.url, well.url], "t") as client:
+        monkeypatch.setattr(client.transport, "_is_ready", is_ready)
+        client.transport.gateways.failed(frozen.url, time.monotonic(), is_silent=True)
+        async with asyncio.timeout(30):
+            while len(probed) < 3:
+                await client.send([event(0)])
+            assert not frozen.written
+            has_woken = True
+            while not frozen.written:
+                await client.send([event(1)])

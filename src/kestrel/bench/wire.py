@@ -103,10 +103,10 @@ class Gateway:
             return None
         return connection
 
-    async def is_ready(self) -> bool:
+    async def is_ready(self, seconds: float = READY_S) -> bool:
         statuses: asyncio.Queue[int] = asyncio.Queue(1)
         with suppress(TimeoutError):
-            async with asyncio.timeout(READY_S):
+            async with asyncio.timeout(seconds):
                 if connection := await self.connect(partial(Exchanges, lambda s, _: statuses.put_nowait(s), self)):
                     try:
                         connection.get("/readyz")
@@ -135,8 +135,8 @@ class Moving:
 
         return connection, Watchdog(connection.gateway.url, self._urls, self._is_ready, leave)
 
-    async def _is_ready(self, url: str) -> bool:
-        return await self._gateways[self._urls.index(url)].is_ready()
+    async def _is_ready(self, url: str, seconds: float) -> bool:
+        return await self._gateways[self._urls.index(url)].is_ready(seconds)
 
 
 async def connect_any(gateways: list[Gateway], first: int, factory: Callable[[Gateway], C]) -> C:

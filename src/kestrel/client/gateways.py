@@ -18,6 +18,8 @@ class _Health:
     rest: float = 0.0
     resting_until: float = 0.0
     failed_at: float = float("-inf")
+    is_silent: bool = False
+    """It let a request wait in vain, and has not answered since."""
 
 
 class Gateways:
@@ -54,6 +56,14 @@ class Gateways:
             health.resting_until = now + health.rest
         return url
 
+    def must_show_life(self, url: str) -> bool:
+        """Whether to ask its `/readyz` first. A request to a frozen gateway would be seconds late."""
+        return self._health[url].is_silent and any(not each.rest for each in self._health.values())
+
+    def showed_life(self, url: str) -> None:
+        """It gets a request at its next turn. If that fails too, its rest goes on doubling."""
+        self._health[url].is_silent, self._health[url].resting_until = False, 0.0
+
     @property
     def any_ready(self) -> bool:
         now = time.monotonic()
@@ -77,7 +87,7 @@ class Gateways:
         self._health[url] = _Health()
         self._preferred = url
 
-    def failed(self, url: str, sent_at: float, longest_s: float = LONGEST_REST_S) -> None:
+    def failed(self, url: str, sent_at: float, longest_s: float = LONGEST_REST_S, is_silent: bool = False) -> None:
         if sent_at >= (health := self._health[url]).failed_at:
             rest, now = min(max(2 * health.rest, FIRST_REST_S), longest_s), time.monotonic()
-            self._health[url] = _Health(rest, now + rest, now)
+            self._health[url] = _Health(rest, now + rest, now, is_silent)

@@ -101,12 +101,15 @@ class Transport:
         self.states_clock = True
         """Whether its requests may confirm the time to a cluster that doubts its own clocks."""
         self._patience = Patience()
+        self._probes: dict[str, asyncio.Task[None]] = {}
         self._failing_since, self._answered_at = math.inf, -math.inf
         self._unavailable: str | None = None
         """The gateway that gave the latest answer, if that was a 503."""
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
         if self._session is not None:
             await self._session.close()
             self._session = None
@@ -189,19 +192,35 @@ class Transport:
 
     @contextmanager
     def _watching(self, gateway: str, break_off: Callable[[], None]) -> Iterator[Watchdog]:
+        began = time.monotonic()
+
         def leave(better: str) -> None:
+            self.gateways.failed(gateway, began, is_silent=True)
             self.gateways.prefer(better)
             break_off()
 
         with closing(Watchdog(gateway, self.gateways.urls, self._is_ready, leave)) as watchdog:
             yield watchdog
 
-    async def _is_ready(self, gateway: str) -> bool:
+    def _choose(self) -> str:
+        while self.gateways.must_show_life(gateway := self.gateways.choose()):
+            if gateway not in self._probes or self._probes[gateway].done():
+                self._probes[gateway] = asyncio.create_task(self._probe(gateway))
+        return gateway
+
+    async def _probe(self, gateway: str) -> None:
+        began = time.monotonic()
+        if await self._is_ready(gateway, READY_S):
+            self.gateways.showed_life(gateway)
+        else:
+            self.gateways.failed(gateway, began, is_silent=True)
+
+    async def _is_ready(self, gateway: str, seconds: float) -> bool:
         """A proxy that doesn't pass `/readyz` on has still shown that it answers."""
         import aiohttp
 
         try:
-            async with asyncio.timeout(READY_S), self._connect().get(f"{gateway}/readyz", allow_redirects=False) as got:
+            async with asyncio.timeout(seconds), self._connect().get(f"{gateway}/readyz", allow_redirects=False) as got:
                 await got.read()
                 return got.status < 500
         except (aiohttp.ClientError, TimeoutError):
@@ -212,7 +231,7 @@ class Transport:
         import aiohttp
         from yarl import URL
 
-        gateway = self.gateways.choose()
+        gateway = self._choose()
         given = {"cluster": self.cluster if request.path == "/v1/events" else None, **(request.query or {})}
         query = urlencode({key: value for key, value in given.items() if value is not None}, doseq=True)
         url = URL(f"{URL(gateway)}{request.path}" + (f"?{query}" if query else ""), encoded=True)
@@ -252,13 +271,13 @@ class Transport:
                 "name its authority's certificate with KESTREL_CA_FILE, or ca_file in Python"
             ) from error
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            self.gateways.failed(gateway, began)
+            self.gateways.failed(gateway, began, is_silent=isinstance(error, TimeoutError))
             hint = "check that the cluster is running and that the address is right"
             if self._unavailable not in (None, gateway):
                 hint = f"{self._unavailable} answered, but could not serve the request, and `kestrel status` says why"
             raise Unreachable(f"can't connect to {gateway}; {hint}") from error
         except (aiohttp.ClientError, TimeoutError) as error:
-            self.gateways.failed(gateway, began)
+            self.gateways.failed(gateway, began, is_silent=isinstance(error, TimeoutError))
             kind = _Left if limit.when() == 0 else Unconfirmed
             raise kind(f"{gateway} stopped answering ({str(error) or 'timed out'})") from error
 

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 STREAM_DOUBT_S = 1.1
 """A stream carries a message each second."""
 READY_S = 2.0
-"""The time allowed for one `/readyz`."""
+"""The time allowed for one `/readyz`. A doubted gateway gets longer, if its rivals are slow too."""
 _DOUBT_S = 1.3
 """Longer than a takeover that waits for etcd. Otherwise all senders ask at once, and delay those who must leave."""
 _REFUSED_DOUBT_S = 10.0
@@ -26,7 +26,8 @@ _STEADY_S = 10.0
 _RATIO = 4
 _RIVALS = 2
 
-IsReady = Callable[[str], Awaitable[bool]]
+IsReady = Callable[[str, float], Awaitable[bool]]
+"""Takes a gateway, and the seconds that it has to answer."""
 
 
 class Patience:
@@ -59,15 +60,10 @@ def rivals_of(url: str, urls: Sequence[str]) -> list[str]:
 async def find_better(url: str, urls: Sequence[str], is_ready: IsReady) -> str | None:
     """Another gateway, if that one is ready and `url` is not, or takes several times as long to say so."""
 
-    asked_at = ended_at = time.monotonic()
+    async def ask(each: str, seconds: float = READY_S) -> str | None:
+        return each if await is_ready(each, seconds) else None
 
-    async def ask(each: str) -> str | None:
-        nonlocal ended_at
-        ready = await is_ready(each)
-        ended_at = time.monotonic() if each == url else ended_at
-        return each if ready else None
-
-    own = asyncio.create_task(ask(url))
+    asked_at, own = time.monotonic(), asyncio.create_task(ask(url, _RATIO * READY_S))
     asked = [own]
     try:
         await asyncio.wait([own], timeout=_HEAD_START_S)
@@ -81,9 +77,7 @@ async def find_better(url: str, urls: Sequence[str], is_ready: IsReady) -> str |
             if better := next(filter(None, (task.result() for task in done)), None):
                 allowed_s = _RATIO * (time.monotonic() - began)
                 await asyncio.wait([own], timeout=max(0.0, asked_at + allowed_s - time.monotonic()))
-                # Where all are this slow, running out of time is chance, and moving would only add to their load.
-                timed_out = allowed_s > READY_S and ended_at - asked_at > 0.9 * READY_S
-                return None if own.done() and (own.result() or timed_out) else better
+                return None if own.done() and own.result() else better
         return None
     finally:
         for task in asked:
@@ -137,7 +131,7 @@ class Watchdog:
         timer = self._timer
         try:
             async with asyncio.timeout(_SIGN_OF_LIFE_S):
-                ready = await self._is_ready(self._url)
+                ready = await self._is_ready(self._url, READY_S)
         except TimeoutError:
             if self._timer is timer:
                 self._leave(rivals_of(self._url, self._urls)[0])
