@@ -33,13 +33,13 @@ from kestrel.log.timing import Now
 from kestrel.partition.admission import Pressure, Terms, disk_owed, pressure
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Intake, Submission
+from kestrel.partition.naming import Naming
 from kestrel.partition.rate import Rate
 from kestrel.partition.submit import Result
 from kestrel.partition.witness import Witnessing
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
-from kestrel.timeline.pauses import run_of
 from kestrel.timeline.records import Record, encode_record, readable
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
@@ -86,7 +86,7 @@ class Shard(ABC):
         self.state = self._read_checkpoint()
         self._brief()
         self.witness = Witnessing(self.replica, node.view)
-        self.intake = Intake(node.replication.reply)
+        self.intake, self.naming = Intake(node.replication.reply), Naming(node.now())
         self._early: list[Submission] = []
         """Events that have reached it just before it serves."""
         self.observers: list[Callable[[Record], None]] = []
@@ -267,6 +267,7 @@ class Shard(ABC):
 
     def write_queued(self, now: Now) -> None:
         if self.leading and self._leader().accepting(now):
+            self.naming.precede_events(self._leader(), now, self.timeline)
             self.intake.write(self._leader(), now, self.pressure(), self._terms())
         else:
             self.intake.turn_away()
@@ -349,6 +350,7 @@ class Shard(ABC):
 
     def _poll_replica(self, now: Now) -> None:
         self._brief()
+        self.naming.look(now)
         self.replica.poll(now)
         self.seen_synced = self.log.synced
         self._review_early(now)
@@ -474,8 +476,7 @@ class Shard(ABC):
 
     def _acknowledge(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
         if self.intake.bytes and self.fold:
-            run = run_of(self.timeline.pauses)
-            self.intake.folded(entry, pending, began, now, run)
+            self.intake.folded(entry, pending, began, now, self.timeline.run)
 
     def _note_applied(self, record: Record) -> None:
         for observer in list(self.observers):

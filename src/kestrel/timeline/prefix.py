@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from typing import Annotated
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, GivenUpBlock, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
 from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.histories import Forfeit, History
 from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.pauses import Pauses
 from kestrel.timeline.revisions import Revisions
@@ -153,6 +155,8 @@ class Prefix(Struct):
     """Only in a backup, and what is restored from it: `Home.forgot_at` when it was taken."""
     pauses: Pauses = ()
     given_up_blocks: dict[str, GivenUpBlock] = {}
+    histories: Annotated[list[History], levels.Since(8)] = []
+    forfeits: Annotated[list[Forfeit], levels.Since(8)] = []
 
     @property
     def table(self) -> FileTable:

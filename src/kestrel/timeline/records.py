@@ -30,6 +30,14 @@ class Level(_Record, frozen=True):
     """For the ids of a history that has none."""
 
 
+@levels.since(8)
+class Begun(_Record, frozen=True):
+    """The next entries of events belong to a new `History`."""
+
+    name: int
+    forfeits: int
+
+
 class Cutover(_Record, frozen=True):
     """The slow path archived the positions (after, through], counted the late ones, and closed what had closed."""
 
@@ -448,6 +456,7 @@ _BackupRecord = Exported | Receive | Restore
 Record = (
     _BackupRecord
     | Level
+    | Begun
     | _ResizeRecord
     | _StripeRecord
     | Cutover
