@@ -23,6 +23,7 @@ from kestrel.epochs.editing import Edited
 from kestrel.epochs.holding import require_lists
 from kestrel.epochs.host import Host
 from kestrel.epochs.measures import check_measures
+from kestrel.epochs.numbering import require_unused
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rule_sets, rules_since
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import ASK_S, AskBeginnings, AskListlessSince, AskTime, with_open_minutes
@@ -57,7 +58,8 @@ async def create(node: Host, request: Request) -> Response:
         if fresh:
             await lists.distribute(node, edited.written)
         await require_lists(node, order, earlier, edited.written)
-        order = replace(await with_open_minutes(node, order), by=by, activated_by=by if order.activated else None)
+        order, _ = await asyncio.gather(with_open_minutes(node, order), require_unused(node, order.epoch.number))
+        order = replace(order, by=by, activated_by=by if order.activated else None)
         if await orders.store(node.view, order, ABSENT, turn):
             left = {"not_removed": edited.not_removed} if edited.not_removed.total else {}
             return json_response({"epoch": order.epoch.number, **left}, 202)

@@ -14,7 +14,19 @@ from kestrel import limits, times
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.counting.epoch import Exemption
-from kestrel.epochs import accepting, fields, holding, lists, notices, orders, previews, progress, summed_fields, views
+from kestrel.epochs import (
+    accepting,
+    fields,
+    holding,
+    lists,
+    notices,
+    numbering,
+    orders,
+    previews,
+    progress,
+    summed_fields,
+    views,
+)
 from kestrel.epochs.creating import create
 from kestrel.epochs.describing import all_orders, describe, describe_each, describe_rules, find_order, rules_at
 from kestrel.epochs.differences import PastChanges
@@ -37,7 +49,7 @@ PIECE_BYTES = 128 * limits.KIB
 
 
 def install(node: Host) -> None:
-    for module in progress, lists, holding, accepting, notices, previews, views, fields, summed_fields:
+    for module in progress, lists, holding, accepting, notices, previews, views, fields, summed_fields, numbering:
         module.install(node)
     if node.api is None:
         return
