@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from functools import partial
 from pickle import PickleBuffer
@@ -12,10 +12,22 @@ import msgspec
 from msgspec.structs import asdict
 
 from kestrel import limits
-from kestrel.billing.books import Charge, Credit, Heading, Invoice, Line, View, no_such_invoice, partition_in, period_id
-from kestrel.billing.budgets import read_plan
+from kestrel.billing import dates
+from kestrel.billing.books import (
+    Charge,
+    Credit,
+    Heading,
+    Invoice,
+    Line,
+    Period,
+    View,
+    no_such_invoice,
+    partition_in,
+    period_id,
+)
+from kestrel.billing.budgets import Plan, read_plan
 from kestrel.billing.credits import read_credits
-from kestrel.billing.money import EXACT, TypePrice, type_cost
+from kestrel.billing.money import EXACT, TypePrice, rounded, type_cost
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, with_table
 from kestrel.errors import Invalid, NotFound
@@ -96,10 +108,12 @@ def _credit(credit: Credit) -> Json:
     return {"id": credit.id, "amount": credit.amount, "notice": credit.notice}
 
 
-def stored_invoice(store: FileStore, books: View, name: str, shows_author: bool, type_amounts: bool = False) -> Pieces:
+def stored_invoice(
+    store: FileStore, books: View, name: str, shows_author: bool, type_amounts: bool = False, details: bool = False
+) -> Pieces:
     if (value := books.get(store, name)) is None:
         raise no_such_invoice(name)
-    return invoice(store, books, name, decode(value, Invoice), shows_author, type_amounts=type_amounts)
+    return invoice(store, books, name, decode(value, Invoice), shows_author, type_amounts=type_amounts, details=details)
 
 
 def invoice(
@@ -110,20 +124,26 @@ def invoice(
     shows_author: bool,
     is_dry_run: bool = False,
     type_amounts: bool = False,
+    details: bool = False,
 ) -> Pieces:
     adjustments: list[Json] = []
+    plan = None
+    if invoice.budget_changes or (details and invoice.revision):
+        plan = read_plan(store, books, read_tariff(store, books)).as_of(invoice.revision, invoice.budget_changes)
+    terms = plan if details else None
     for charge in invoice.adjustments:
         corrects = charge.corrects or period_id(partition_in(name) or 0, books.advertiser, *charge.period)
-        adjustments += _adjustments(corrects, charge)
+        adjustments += _adjustments(corrects, charge, terms)
     rates = with_table(invoice.rates, invoice.table, partial(books.need, store))
-    if invoice.budget_changes and not invoice.only_adjusts:
-        plan = read_plan(store, books, read_tariff(store, books)).as_of(invoice.revision, invoice.budget_changes)
+    if plan and not invoice.only_adjusts:
         rates = plan.shown(rates, invoice.end - 1)
     answer: Json = {
         **_heading(name, invoice),
         "advertiser": books.advertiser,
         "tz": invoice.rates.tz,
-        "lines": list(map(_dated_line if invoice.revision else line, invoice.charge.lines)),
+        "lines": _lines(invoice.charge, invoice.charge.lines, terms)
+        if invoice.revision
+        else [*map(line, invoice.charge.lines)],
         "adjustments": adjustments,
         "rates": rates,
         "basis": [
@@ -136,7 +156,9 @@ def invoice(
         if each.prices:
             shown["type_amounts"] = {name: _type_amount(each, name, price) for name, price in each.prices.items()}
     if invoice.budget_changes:
-        answer["overdelivery"] = [each for charge in (invoice.charge, *invoice.adjustments) for each in _capped(charge)]
+        answer["overdelivery"] = [
+            each for charge in (invoice.charge, *invoice.adjustments) for each in _capped(charge, terms)
+        ]
     if invoice.credits:
         answer["credits"] = [*map(_credit, invoice.credits)]
     if others := invoice.other_currencies:
@@ -157,8 +179,18 @@ def line(line: Line) -> Json:
     return {name: value for name, value in asdict(line).items() if value not in (None, ())}
 
 
-def _dated_line(each: Line) -> Json:
-    return line(each) if each.cpm else line(each) | {"unpriced": True}
+def _lines(charge: Charge, lines: Sequence[Line], terms: Plan | None) -> list[Json]:
+    """Given the terms, each line of a campaign that has several says when its prices held."""
+    shown = [line(each) if each.cpm else line(each) | {"unpriced": True} for each in lines]
+    for own, ranges in zip(
+        shown, [] if terms is None else dates.of_lines(terms.tariff, charge.period, lines), strict=False
+    ):
+        own |= _dates(ranges, charge.period)
+    return shown
+
+
+def _dates(ranges: Sequence[Period], period: Period) -> Json:
+    return {} if [*ranges] == [period] else {"dates": [_range(*each) for each in ranges]}
 
 
 def _type_amount(line: Line, name: str, price: TypePrice) -> str:
@@ -174,9 +206,16 @@ def _heading(name: str, heading: Heading) -> Json:
     return {"id": name, **_range(heading.start, heading.end), **about}
 
 
-def _capped(charge: Charge) -> Iterator[Json]:
+def _capped(charge: Charge, terms: Plan | None) -> Iterator[Json]:
+    budgets = dates.of_budgets(terms, charge.period, [each.owner for each in charge.overdelivery]) if terms else {}
     for each in charge.overdelivery:
-        entry = {"campaign": each.owner or None, "amount": each.amount}
+        entry: Json = {"campaign": each.owner or None, "amount": each.amount}
+        if terms:
+            entry["budgets"] = [
+                {"kind": kind, "limit": f"{rounded(limit, terms.tariff.at(charge.end - 1).digits):f}"}
+                | _dates(ranges, charge.period)
+                for (kind, limit), ranges in budgets[each.owner].items()
+            ]
         yield (
             entry | {"invoice": charge.corrects, **_range(*charge.period), "causes": each.causes}
             if charge.corrects
@@ -184,10 +223,10 @@ def _capped(charge: Charge) -> Iterator[Json]:
         )
 
 
-def _adjustments(corrects: str, charge: Charge) -> Iterator[Json]:
+def _adjustments(corrects: str, charge: Charge, terms: Plan | None) -> Iterator[Json]:
     restated, period = defaultdict(list), _range(*charge.period)
-    for each in charge.restated:
-        restated[each.campaign].append(_dated_line(each))
+    for shown in _lines(charge, charge.restated, terms):
+        restated[shown["campaign"]].append(shown)
     for each in charge.lines:
         basis = {"lines": restated[each.campaign]} if each.causes else {}
         yield {"invoice": corrects, **period, **line(each), **basis}

@@ -149,7 +149,8 @@ async def _show(node: Host, request: Request) -> Reply:
     """An advertiser's token looks only in its own books, so that the existence of others' invoices stays secret."""
     (name, partition), owner = _locate(node, request), request.token.advertiser if request.token else None
     among = tuple(request.clients) if request.token and request.token.kind == Kind.AGENCY else None
-    show = leader.Show(partition, name, owner, sees_authors(request), among, request.flag("type_amounts"))
+    wanted = request.flag("type_amounts"), request.flag("details")
+    show = leader.Show(partition, name, owner, sees_authors(request), among, *wanted)
     return await _ask(node, partition, show)
 
 

@@ -191,17 +191,23 @@ def _print_changes(preview: dict[str, Any]) -> None:
     )
     if preview["advertisers"]:
         added = added_types(preview["advertisers"])
+        amounts = {">at cost": "amount", ">billed, after budgets": "billed"} if billed else {">money": "amount"}
         print_table(
-            ("advertiser", ">impressions", ">clicks", *(f">{name}" for name in added), ">money"),
+            ("advertiser", ">impressions", ">clicks", *(f">{name}" for name in added), *amounts),
             (
                 (
                     each["advertiser"],
                     *(f"{events:+,}" for events in events_of(each, added)),
-                    f"{each['amount']} {each['currency']}" if each["currency"] else "no rates",
+                    *(_money(each, key) for key in amounts.values()),
                 )
                 for each in preview["advertisers"]
             ),
         )
+
+
+def _money(change: dict[str, Any], key: str) -> str:
+    """An advertiser without budgets is billed the cost."""
+    return f"{change.get(key, change['amount'])} {change['currency']}" if change["currency"] else "no rates"
 
 
 def standing(epoch: Epoch, args: argparse.Namespace) -> str:

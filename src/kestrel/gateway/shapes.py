@@ -68,6 +68,9 @@ _EVENTS = record(optional=_TYPES, impressions=COUNT, clicks=COUNT)
 _RESTATED = dict.fromkeys(("before", "after"), _EVENTS)
 _PRICES = {"prices": mapping(ref("TypePrice"))}
 _TYPE_AMOUNTS = {"type_amounts": said(mapping(_MONEY), "Unrounded, and part of `amount`. Only if they were asked for.")}
+_DATES = {"dates": said(array(record(_RANGE)), "With `details`: when it held, unless in the whole period.")}
+_BUDGET = record(optional=_DATES, kind={"enum": ["day", "total"]}, limit=_MONEY)
+_BUDGETS_IN_FORCE = {"budgets": said(array(_BUDGET), "With `details`: those that it was under.")}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
 _PRICED_LINE = record(
     _LINE,
@@ -75,6 +78,7 @@ _PRICED_LINE = record(
     | {
         **_TYPES,
         **_PRICES,
+        **_DATES,
         "cpm": _MONEY,
         "cpc": _MONEY,
         "unpriced": said(FLAG, "Traffic from before the first rates."),
@@ -330,7 +334,11 @@ SCHEMAS: dict[str, Schema] = {
             **_DRY_RUN,
             **_BY,
             "overdelivery": array(
-                record(optional={"invoice": TEXT, **_RANGE, **_CAUSES}, campaign=nullable(TEXT), amount=_MONEY)
+                record(
+                    optional={"invoice": TEXT, **_RANGE, **_CAUSES, **_BUDGETS_IN_FORCE},
+                    campaign=nullable(TEXT),
+                    amount=_MONEY,
+                )
             ),
             "credits": said(array(record(_CREDIT)), "They are subtracted from the total."),
             "other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY)),

@@ -17,6 +17,7 @@ const AMONG = {
 const change = (amount, currency) => (currency ? billed(amount, currency, { signDisplay: "exceptZero" }) : NONE);
 
 const moneyOf = ({ money }) => Object.entries(money).map(([currency, amount]) => change(amount, currency));
+const billedOf = (total) => moneyOf({ money: total.billed });
 const read = (api, epoch, signal) => api.get(`/v1/epochs/${epoch}/preview`, {}, { signal, patience: PATIENCE_MS });
 
 const addedTypes = (rows) =>
@@ -50,7 +51,8 @@ function openWindows({ rules, current }, times) {
 
 function exactCounts({ total, advertisers_affected: affected }) {
   if (!affected) return "No exact count changes.";
-  const money = moneyOf(total).join(" and ") || "No priced amount";
+  const cost = moneyOf(total).join(" and ") || "No priced amount";
+  const money = total.billed ? `${billedOf(total).join(" and ")} billed after budgets (${cost} at cost)` : cost;
   const counts = `impressions ${signed(total.impressions)}, clicks ${signed(total.clicks)}`;
   const added = addedTypes([total]).map((type) => `, ${type} ${signed(eventsOf(total, type))}`);
   return `${money} for ${plural(affected, "advertiser")}: ${counts}${added.join("")}.`;
@@ -136,9 +138,13 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
     fact("Impressions", signed(total.impressions)),
     fact("Clicks", signed(total.clicks)),
     ...addedTypes([total]).map((type) => fact(type, signed(eventsOf(total, type)))),
-    fact("Money", moneyOf(total).join(", ") || NONE),
-    total.billed && fact("Billed, after budgets", moneyOf({ money: total.billed }).join(", ")),
+    fact(total.billed ? "At cost" : "Money", moneyOf(total).join(", ") || NONE),
+    total.billed && fact("Billed, after budgets", billedOf(total).join(", ")),
   );
+  const money = (title, value) => ({ title, kind: "number", value, show: (amount, row) => change(amount, row.currency) });
+  const amounts = total.billed
+    ? [money("At cost", (row) => row.amount), money("Billed, after budgets", (row) => row.billed ?? row.amount)]
+    : [money("Amount", (row) => row.amount)];
   new Table(byId("preview-advertisers"), {
     label: "Advertisers affected",
     key: (row) => `${row.currency} ${row.advertiser}`,
@@ -149,7 +155,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
       numeric("Impressions", "impressions", signed),
       numeric("Clicks", "clicks", signed),
       ...typeColumns(advertisers, signed),
-      numeric("Amount", "amount", (amount, { currency }) => change(amount, currency)),
+      ...amounts,
     ],
   }).show(advertisers);
 }

@@ -1,7 +1,7 @@
 // Whose counts these are, and the rates and time zone that go with them.
 
 import { moneyIn, timesIn } from "../shared/format.js";
-import { costOfCount, costOfSum } from "./amounts.js";
+import { builtInCosts, costOfCount, costOfSum } from "./amounts.js";
 import { Cursor } from "./cursor.js";
 import { hasCounts, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
@@ -148,10 +148,7 @@ export class Account {
     if (!rates || rates.currency !== currency) return () => ({ spend: 0n, of: new Map(), missing: 0 });
     return (campaign, { impressions, clicks, types = {} }) => {
       const { cpm, cpc, prices } = own.get(campaign) ?? {};
-      const of = new Map([
-        ["impression", costOfCount(impressions, cpm ?? rates.cpm) / 1000n],
-        ["click", costOfCount(clicks, cpc ?? rates.cpc)],
-      ]);
+      const of = builtInCosts({ impressions, clicks }, { cpm: cpm ?? rates.cpm, cpc: cpc ?? rates.cpc });
       let missing = 0;
       for (const [type, { each, of_sum: ofSum }] of Object.entries({ ...rates.prices, ...prices })) {
         const typed = Object.hasOwn(types, type) ? types[type] : { count: 0 };

@@ -13,10 +13,20 @@ function scaled(text, places) {
 /** A sum has six to nine places. */
 export const billionthsOf = (sum) => scaled(sum, SUM_PLACES);
 
+/** Takes decimal text. */
+export const amountOf = (text) => scaled(text, PLACES);
+
 /** What so many events cost, at a price in decimal text. */
 export const costOfCount = (count, price) => (count && price ? BigInt(count) * scaled(price, PLACES) : 0n);
 
-/** The same for a sum in decimal text. */
+/** What impressions cost by the thousand, and what clicks cost, apart from any prices of their types. */
+export const builtInCosts = ({ impressions, clicks }, { cpm, cpc }) =>
+  new Map([
+    ["impression", costOfCount(impressions, cpm) / 1000n],
+    ["click", costOfCount(clicks, cpc)],
+  ]);
+
+/** What a sum in decimal text costs. */
 export const costOfSum = (sum, price) => (sum && price ? (billionthsOf(sum) * scaled(price, PLACES)) / BILLION : 0n);
 
 /** For charts and for sorting. */

@@ -3,19 +3,22 @@
 import { foreign } from "../shared/dom.js";
 import { NONE, count, exactly } from "../shared/format.js";
 import { numeric } from "../shared/table.js";
+import { amountOf, builtInCosts, textOf } from "./amounts.js";
 import { decimal } from "./csv.js";
 import { isAdded } from "./types.js";
 
 const FIGURES = ["count", "sum", "missing", "each", "of_sum", "amount"];
 
 /** A line's types that are added, summed or priced. Each `amount` is unrounded, and part of the line's. */
-export function typesOfLine({ campaign, impressions, clicks, types = {}, prices = {}, type_amounts = {} }) {
+export function typesOfLine(line) {
+  const { campaign, impressions, clicks, types = {}, prices = {}, type_amounts = {} } = line;
   const builtIn = { impression: impressions, click: clicks };
   return [...new Set([...Object.keys(types), ...Object.keys(prices)])].sort().flatMap((type) => {
     const own = (table) => (Object.hasOwn(table, type) ? table[type] : undefined);
     const { count = own(builtIn) ?? 0, sum, missing } = own(types) ?? {};
     const { each, of_sum } = own(prices) ?? {};
-    const amount = own(prices) ? own(type_amounts) : "0";
+    const ofType = own(prices) ? own(type_amounts) : "0";
+    const amount = ofType && textOf(amountOf(ofType) + (builtInCosts(line, line).get(type) ?? 0n));
     return count ? { campaign, type, count, sum, missing: of_sum ? missing : undefined, each, of_sum, amount } : [];
   });
 }
@@ -58,7 +61,7 @@ export function typeChanges({ types = {}, causes, lines = [] }) {
 }
 
 /** The prices behind an adjustment, in words: those of the events that changed, or after new rates those of all. */
-export function pricesOf(adjustment) {
+export function pricesOf(adjustment, datesOf) {
   const priced = (adjustment.lines ?? []).flatMap((line) => {
     const { impressions, clicks, types = {} } = adjustment.causes.includes("rates") ? line : adjustment;
     const events = { ...types, ...(impressions && { impression: true }), ...(clicks && { click: true }) };
@@ -67,7 +70,8 @@ export function pricesOf(adjustment) {
       return Object.hasOwn(events, type) && `${type} costs ${parts.filter(Boolean).join(" plus ")}`;
     });
     const cpm = impressions && `1,000 impressions cost ${line.cpm ?? 0}`;
-    return [cpm, clicks && `a click costs ${line.cpc ?? 0}`, ...ofTypes].filter(Boolean);
+    const costs = [cpm, clicks && `a click costs ${line.cpc ?? 0}`, ...ofTypes].filter(Boolean);
+    return costs.map((cost) => (line.dates ? `${cost} (${datesOf(line)})` : cost));
   });
   return [...new Set(priced)].join("; ");
 }

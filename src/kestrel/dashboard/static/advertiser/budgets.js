@@ -6,10 +6,11 @@ import { repeat } from "../shared/pace.js";
 import { Table, numeric } from "../shared/table.js";
 import { plainly } from "./errors.js";
 
-const POLL_MS = 10_000;
+const POLL_MS = 1500;
+const OVERDUE_MS = 5000;
 /** Looking for a first budget takes no request. */
 const LOOK_MS = 500;
-const KINDS = { day: "Daily", total: "Total" };
+export const KINDS = { day: "Daily", total: "Total" };
 
 /** Null stands for the advertiser's own budgets. */
 export const ownerColumn = {
@@ -22,9 +23,12 @@ export const ownerColumn = {
 export function followBudgets(account) {
   const { api, advertiser, times } = account;
   const money = (amount, { currency }) => billed(amount, currency);
-  const stateOf = ({ left, spent_at, state }) => {
+  /** `shared` is the state of the advertiser's own budgets, which stop every campaign. */
+  const stateOf = ({ left, spent_at, state, shared }) => {
     if (!Number(left)) return spent_at ? `Ran out ${times.full(spent_at)}` : "Ran out";
-    return { open: "Open", spent: "Stopped by its other budget", unknown: "Unknown: less may be left" }[state];
+    if (state === "spent") return "Stopped by its other budget";
+    if (shared === "spent") return "Stopped by the budget of all campaigns";
+    return state === "unknown" || shared === "unknown" ? "Unknown: less may be left" : "Open";
   };
   const table = new Table(byId("budgets"), {
     label: "Budgets",
@@ -42,15 +46,19 @@ export function followBudgets(account) {
   const read = async () => {
     if (!isDue()) return;
     const path = `/v1/advertisers/${encodeURIComponent(advertiser)}/budgets`;
-    const { currency, budgets } = await api.get(path);
-    const rowsOf = (own) => Object.entries(own.budgets).map(([kind, each]) => ({ ...own, ...each, kind, currency }));
+    const overdue = setTimeout(() => warn("budgets are slow to read"), OVERDUE_MS - POLL_MS);
+    const { currency, budgets } = await api.get(path).finally(() => clearTimeout(overdue));
+    const shared = budgets.find(({ campaign }) => campaign === null)?.state;
+    const rowsOf = (own) =>
+      Object.entries(own.budgets).map(([kind, each]) => ({ ...own, ...each, kind, currency, shared }));
     table.show(budgets.flatMap(rowsOf));
     fill(byId("budgets-error"));
     byId("budgets-card").hidden = !budgets.length;
   };
-  const fail = (error) => {
-    fill(byId("budgets-error"), sentence(`budgets can't be read: ${plainly(error)}`), " Less may be left than is shown.");
+  const warn = (why) => {
+    fill(byId("budgets-error"), sentence(why), " Less may be left than is shown.");
     byId("budgets-card").hidden = false;
   };
+  const fail = (error) => warn(`budgets can't be read: ${plainly(error)}`);
   repeat(() => (isDue() ? POLL_MS : LOOK_MS), read, fail);
 }

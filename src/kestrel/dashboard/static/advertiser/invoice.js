@@ -4,7 +4,7 @@ import { byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { billed, count, digitsOf, moneyIn, signed } from "../shared/format.js";
 import { Table, numeric } from "../shared/table.js";
 import { pricesOf, typeChanges, typeCsvColumns, typeTableColumns, typesOfLine } from "./billed.js";
-import { ownerColumn } from "./budgets.js";
+import { KINDS, ownerColumn } from "./budgets.js";
 import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
 
 const CAUSES = { amendment: "late events", epoch: "new rules", rates: "new prices" };
@@ -15,7 +15,7 @@ const COLUMNS = [
 
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
 const whyOver = ({ invoice, causes }) => {
-  if (!invoice) return "the budget was spent";
+  if (!invoice) return "a budget was spent";
   return causes.map((cause) => (cause === "rates" ? "new prices or budgets" : CAUSES[cause])).join(", ") || "rounding";
 };
 /** With the sign that they have in the total. */
@@ -35,6 +35,16 @@ export const isCredit = ({ total }) => Number(total) < 0;
 export const period = (times, { from, to }) =>
   from === to ? "Adjustments only" : `${times.full(from)} – ${times.full(to)}`;
 
+/** When a price or a limit held, if that was only a part of the period. */
+const datesIn = (times) => (each) => (each.dates ?? []).map((range) => period(times, range)).join(", ");
+
+/** The budgets that an entry of overdelivery was under. */
+const budgetsIn = (times, money) => (entry) => {
+  const named = (budget) => `${KINDS[budget.kind]} budget of ${money(budget.limit)}`;
+  const dated = (budget) => named(budget) + (budget.dates ? ` (${datesIn(times)(budget)})` : "");
+  return (entry.budgets ?? []).map(dated).join("; ");
+};
+
 /** Exact, in minor units. All amounts of an invoice have the digits of its total. */
 function subtotal({ total }, rows) {
   const digits = digitsOf(total);
@@ -47,6 +57,7 @@ function subtotal({ total }, rows) {
 export function showInvoice(invoice, times, whole) {
   const { lines, adjustments, currency } = invoice;
   const money = (amount) => billed(amount, currency);
+  const [datesOf, budgetsOf] = [datesIn(times), budgetsIn(times, money)];
   const price = moneyIn(currency, { maximumFractionDigits: 12 });
   const priced = (title, name) => ({ title, kind: "number", value: (row) => priceOf(invoice, row, name), show: price });
   const others = (invoice.other_currencies ?? []).map(({ id, currency, total }) =>
@@ -87,7 +98,13 @@ export function showInvoice(invoice, times, whole) {
     key: (line) => `${line.cpm} ${line.cpc} ${JSON.stringify(line.prices)} ${line.campaign}`,
     sortBy: 3,
     empty: "There was no billable traffic in this period.",
-    columns: [campaign, ...figures(count), priced("Per 1,000 impressions", "cpm"), priced("Per click", "cpc")],
+    columns: [
+      campaign,
+      ...figures(count),
+      priced("Per 1,000 impressions", "cpm"),
+      priced("Per click", "cpc"),
+      ...inWords("At these prices", lines, datesOf),
+    ],
   }).show(lines);
   const types = lines.flatMap(typesOfLine).map((row, place) => ({ ...row, place }));
   byId("invoice-by-type").hidden = !types.length;
@@ -108,7 +125,7 @@ export function showInvoice(invoice, times, whole) {
       ...figures(signed),
       ...inWords("By type", adjustments, typeChanges),
       { title: "Because of", kind: "words", value: causesOf, show: explained },
-      ...inWords("Prices now", adjustments, pricesOf),
+      ...inWords("Prices now", adjustments, (each) => pricesOf(each, datesOf)),
     ],
   }).show(adjustments);
 
@@ -126,6 +143,7 @@ export function showInvoice(invoice, times, whole) {
       { title: "Period", kind: "words", value: (each) => each.from ?? invoice.from, show: whichPeriod },
       numeric("Amount", "amount", money),
       { title: "Because", kind: "words", value: whyOver },
+      ...inWords("Budget", overdelivery, budgetsOf),
     ],
   }).show(overdelivery);
   new Table(byId("invoice-credits"), {
@@ -144,7 +162,14 @@ export function saveInvoice(invoice, times) {
   const { id, advertiser, currency, lines, adjustments } = invoice;
   const types = typeCsvColumns(lines, adjustments);
   const [overdelivery, credits] = [invoice.overdelivery ?? [], creditsOf(invoice)];
-  const more = [adjustments.some(pricesOf) && "prices_now", credits.length && "credit_id"];
+  const datesOf = datesIn({ full: (time) => localTime(times, time) });
+  const budgetsOf = budgetsIn({ full: (time) => localTime(times, time) }, String);
+  const more = [
+    adjustments.some((each) => pricesOf(each, datesOf)) && "prices_now",
+    credits.length && "credit_id",
+    lines.some(datesOf) && "at_these_prices",
+    overdelivery.some(budgetsOf) && "budget",
+  ];
   const columns = [...COLUMNS, ...more.filter(Boolean)];
   const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }, elsewhere = {}) => {
     const when = { local_start: localTime(times, from), local_end: localTime(times, to), time_zone: times.zone };
@@ -155,18 +180,19 @@ export function saveInvoice(invoice, times) {
   const reasons = (line) => ({
     corrects_invoice: line.invoice,
     because_of: causesOf(line),
-    prices_now: pricesOf(line),
+    prices_now: pricesOf(line, datesOf),
     notice: unread(invoice, line) || noticesOf(invoice, line).join(" "),
   });
   const withSubtotal = (kind, entries, toRow) =>
     entries.length ? [...entries.map(toRow), row(`subtotal of ${kind}`, { amount: subtotal(invoice, entries) })] : [];
-  const over = (each) => row("overdelivery", { ...each, corrects_invoice: each.invoice, because_of: whyOver(each) });
+  const over = (each) =>
+    row("overdelivery", { ...each, corrects_invoice: each.invoice, because_of: whyOver(each), budget: budgetsOf(each) });
   const credited = (each) => row(each.amount.startsWith("-") ? "credit" : "charge", { ...each, credit_id: each.id });
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],
     [
       [...columns, ...types.map(([name]) => name)],
-      ...lines.map((line) => row("line", { ...line, ...prices(line), source: line })),
+      ...lines.map((line) => row("line", { ...line, ...prices(line), at_these_prices: datesOf(line), source: line })),
       row("subtotal of lines", { amount: subtotal(invoice, lines) }),
       ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line), source: line })),
       row("subtotal of adjustments", { amount: subtotal(invoice, adjustments) }),

@@ -60,9 +60,10 @@ export class Invoices {
   /** The invoice is shown even if its notices can't be read. The next reading of the list then tries again. */
   async #load(id, newestFirst) {
     const read = (id, query) => this.#account.api.get(`/v1/invoices/${encodeURIComponent(id)}`, query);
-    // During an upgrade, a gateway of the earlier release refuses the parameter. Few invoices need it.
-    const explain = (plain) => (plain.lines.some(({ prices }) => prices) ? read(id, { type_amounts: true }) : plain);
-    const invoice = id === this.#shown?.id ? this.#shown : await read(id).then(explain);
+    // During an upgrade, a gateway of the earlier release refuses `details`.
+    const without = (error) => (error.status === 422 ? read(id, { type_amounts: true }) : Promise.reject(error));
+    const invoice =
+      id === this.#shown?.id ? this.#shown : await read(id, { type_amounts: true, details: true }).catch(without);
     const ids = newestFirst.map((each) => each.id);
     const notices = await noticesFor(this.#account, invoice, ids.slice(ids.indexOf(id) + 1), read).catch(() => null);
     return notices ? { ...invoice, notices } : invoice;

@@ -7,6 +7,7 @@ export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / im
 
 export function measuresFor(account) {
   const noRates = () => {
+    if (!account.mayReadRates) return "this token can't read prices";
     if (account.rates !== null) return "waiting for the rates";
     return account.pricedFrom ? `rates begin on ${account.times.full(account.pricedFrom)}` : "no rates are set";
   };

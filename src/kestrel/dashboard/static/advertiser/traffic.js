@@ -19,7 +19,7 @@ const CHECK = "Check its spelling; case matters.";
 /** What the top bar says in place of "Live", for each doubt about a name. */
 const VACANT = {
   asking: ["loading", "Loading", ""],
-  advertiser: ["vacant", "Unknown advertiser", `This name has no traffic and no rates. ${CHECK}`],
+  advertiser: ["vacant", "Unknown advertiser", `This name has had no traffic. ${CHECK}`],
   ownAdvertiser: ["live", "No traffic yet", ""],
   campaign: ["vacant", "Unknown campaign", `This advertiser has had no traffic under that name. ${CHECK}`],
 };
