@@ -28,10 +28,11 @@ from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.late import EpochChanges, duplicates_versions, late_events, late_records
 from kestrel.billing.money import RATES_KEY, RESIDENT_KEYS, NewRates, Rates, check_types
-from kestrel.billing.overbilling import check_within_budgets
+from kestrel.billing.overbilling import billed_by_owner, check_within_budgets
 from kestrel.billing.overdelivery import Capper, Walk
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise, with_entries
+from kestrel.billing.unknown import stays_as_billed
 from kestrel.billing.volumes import write_volume
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.types import BUILT_IN_TYPES
@@ -278,6 +279,11 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     late = late_events(store, changes.late, job.shared, job.versions)
     epochs = EpochChanges(store, timeline.schedule, job.shared, job.rules)
     since = charges.Since(late, cache(epochs.sums), cache(epochs.may_admit), timeline.incomplete_in)
+    unknown = {
+        each: billed_by_owner(account)
+        for each, account in charges.accounts(issued.values()).items()
+        if stays_as_billed(timeline, account, counts[each])
+    }
     waiting, caps = credits.waiting(credits.read_credits(store, books), issued.values()), None
     if plan := budgets.read_plan(store, books, tariff):
         history = History.of(timeline, job.blocks)
@@ -285,9 +291,9 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
             balances.check_unsplit(store, books, period, ids_by_period(issued))
         if (first := history.first_counted(plan)) < (last := max(end for _, end in counts)):
             timeline.check_complete(first, last, books.advertiser)
-        walk = partial(Walk, store, history, books, counts=counts, unknown={})
+        walk = partial(Walk, store, history, books, counts=counts, unknown=unknown)
         caps = Capper(walk, plan, period, issued.values(), changes, history.start)
-    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting)
+    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting, unknown)
     check_within_budgets(plan, issued.values(), drafts.values())
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:

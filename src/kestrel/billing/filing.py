@@ -22,6 +22,7 @@ from kestrel.billing.periods import Traffic
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import read_tariff
 from kestrel.billing.volumes import LAST, Entry, read_volumes, write_volume
+from kestrel.cluster import holds
 from kestrel.partition.home import Home
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -78,7 +79,10 @@ async def _file(node: Host, partition: Home) -> None:
             if await partition.propose(replace(filed, added=added)) and (release := release_blocks(partition.timeline)):
                 await partition.propose(release)
 
-    await with_new_snapshots(attempt)
+    # What expired minutes are billed is final, so the books must first have their lost prices and budgets back.
+    lost_until = partition.lost_until if node.config.archive and partition.leading else 0
+    if await holds.has_read_journal(node.view, partition.number, lost_until):
+        await with_new_snapshots(attempt)
 
 
 def release_blocks(timeline: Timeline) -> Rewrite | None:

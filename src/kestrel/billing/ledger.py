@@ -1,7 +1,7 @@
 """Drafts and checks invoices. Pure: the counts come from the caller."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from datetime import datetime
 from decimal import Decimal
 from itertools import takewhile
@@ -136,17 +136,20 @@ def draft(
     since: charges.Since | None = None,
     caps: Caps | None = None,
     credits: Sequence[Credit] = (),
+    unknown: Container[Period] = (),
 ) -> dict[str, Invoice]:
     """The invoices to issue together, in order. The period's own is last, and the others only adjust: in other
     currencies, or because the adjustments are too many for one invoice.
 
     `counts` holds the exact counts at `timeline` of the order's period and of every issued one. `credits` are those
-    that no invoice lists yet.
+    that no invoice lists yet. A period whose counts are `unknown` stays as it was billed.
     """
     start, end = subject.period
     currency, due = tariff.at(start).rates.currency, defaultdict(list)
     ids = ids_by_period(issued)
     for period, account in sorted(charges.accounts(issued.values()).items()):
+        if period in unknown:
+            continue
         name = ids[period]
         adjustment = charges.adjust(counts[period], tariff, account, name, since)
         if (adjustment := caps.add_to(adjustment, account) if caps else adjustment).lines or adjustment.overdelivery:

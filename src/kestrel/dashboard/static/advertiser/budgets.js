@@ -6,7 +6,8 @@ import { repeat } from "../shared/pace.js";
 import { Table, numeric } from "../shared/table.js";
 import { plainly } from "./errors.js";
 
-const POLL_MS = 1500;
+/** A reading goes through all the counts of a total budget, so it is no more frequent than a live page needs. */
+const POLL_MS = 3000;
 const OVERDUE_MS = 5000;
 /** Looking for a first budget takes no request. */
 const LOOK_MS = 500;

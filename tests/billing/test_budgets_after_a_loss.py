@@ -1,0 +1,45 @@
+"""What an invoice has billed uses its budgets, also when its counts are lost."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from kestrel.billing import filing
+from tests.backup.model import acts
+from tests.backup.model.acts import LATELY, LONG_AGO, clicks, is_journal_current
+from tests.backup.model.rig import DAY_MS, simulated, until
+
+
+async def with_lost_counts(site, retention_days=100):
+    """Clicks for 70 of a total budget of 100 were invoiced. Only the books have come back."""
+    cluster = await site.start("old", acts.NOW_MS, archive=True)
+    await acts.set_rates(cluster, 1, budgets={"total": "100"})
+    await acts.send(cluster, clicks("early", 70, LONG_AGO[0]))
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "70.00"
+    await acts.set_retention(cluster, retention_days * DAY_MS)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.confirm(cluster)
+    return cluster
+
+
+@pytest.mark.parametrize(("retention_days", "resent"), [(30, 0), (100, 0), (100, 20), (100, 70)])
+@simulated
+async def test_the_next_invoice_bills_what_the_lost_ones_have_left(site, retention_days, resent):
+    cluster = await with_lost_counts(site, retention_days)
+    await acts.send(cluster, clicks("early", resent, LONG_AGO[0]) + clicks("later", 50, LATELY[0]))
+    invoice = await acts.invoice(cluster, LATELY)
+    assert (invoice["total"], invoice["adjustments"]) == ("30.00", [])
+
+
+async def test_nothing_is_filed_until_the_journal_has_given_the_books_back(monkeypatch):
+    node, partition = (
+        SimpleNamespace(config=SimpleNamespace(archive="s3://b"), view=None),
+        SimpleNamespace(number=0, leading=True, lost_until=7),
+    )
+    monkeypatch.setattr(filing, "with_new_snapshots", attempts := AsyncMock())
+    for has_read in False, True:
+        monkeypatch.setattr(filing.holds, "has_read_journal", AsyncMock(return_value=has_read))
+        await filing._file(node, partition)
+        assert attempts.called == has_read
