@@ -10,13 +10,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.billing import documents, drafting, evidence, register, verifying
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Heading, Period, View, books_of, epoch_key, invoices_in, no_such_invoice
@@ -123,6 +123,7 @@ class Show(Struct, frozen=True):
     among: tuple[str, ...] | None = None
     """It must belong to one of these advertisers."""
     type_amounts: bool = False
+    details: Annotated[bool, levels.Since(8, ignorable=True)] = False
 
 
 @topic(0x7E0BB7CD)
@@ -287,9 +288,8 @@ class Clerk:
         advertiser = request.owner or await self._owner_of(partition, request.invoice)
         if request.among is not None and advertiser not in request.among:
             raise no_such_invoice(request.invoice)
-        return await self._answer(
-            partition, advertiser, documents.stored_invoice, request.invoice, request.shows_author, request.type_amounts
-        )
+        wanted = request.invoice, request.shows_author, request.type_amounts, request.details
+        return await self._answer(partition, advertiser, documents.stored_invoice, *wanted)
 
     async def verify(self, request: Verify) -> Document:
         partition = await source.confirmed(self._node, request.partition)
@@ -497,7 +497,9 @@ def lane_of(partition: Home, advertiser: str, more_bytes: int = 0) -> Lane:
 
 def _now(partition: Home) -> int:
     """Log time trails by up to a tick, and rates set just after a minute has begun must not reach back into it."""
-    return partition.timeline.time + min(partition.age_ms() or 0, limits.STALE_AFTER_MS)
+    timeline = partition.timeline
+    now = timeline.as_of + (partition.age_ms() or 0)  # The age is that of `as_of`, which a slow stripe holds back.
+    return min(max(timeline.time, now), timeline.time + limits.STALE_AFTER_MS)
 
 
 def contended(advertiser: str) -> Unavailable:

@@ -285,7 +285,10 @@ OPERATIONS = {
     "GET /v1/invoices/{id}": Operation(
         "Read an invoice",
         ref("Invoice"),
-        optional={"type_amounts": said(FLAG, "Each line with `prices` then has what each of those types costs.")},
+        optional={
+            "type_amounts": said(FLAG, "Each line with `prices` then has what each of those types costs."),
+            "details": said(FLAG, "Lines then say when their prices held, and overdelivery names its budgets."),
+        },
     ),
     "POST /v1/invoices/{id}/verify": Operation("Check an invoice against the raw log", ref("Verification")),
     "GET /v1/invoices/{id}/evidence": Operation(
