@@ -60,7 +60,7 @@ def issue_uncapped(shop: Budgeted, start: int, end: int, overdelivery: str = "0"
     """As a release with a bug might."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(balances, "check_unsplit", lambda *_: None)
-        patch.setattr(drafting, "check_within_budgets", lambda *_: None)
+        patch.setattr(drafting, "find_excess", lambda *_: None)
         patch.setattr("kestrel.billing.overdelivery._rounded", lambda *_: ({"": Decimal(overdelivery)}, {}))
         shop.issue(start, end)
 

@@ -1,13 +1,15 @@
 """What an invoice has billed uses its budgets, also when its counts are lost."""
 
+from decimal import Decimal
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.billing import filing
+from kestrel.errors import Conflict
 from tests.backup.model import acts
-from tests.backup.model.acts import LATELY, LONG_AGO, clicks, is_journal_current
+from tests.backup.model.acts import LATELY, LONG_AGO, clicks, days_ago, is_journal_current
 from tests.backup.model.rig import DAY_MS, simulated, until
 
 
@@ -31,6 +33,27 @@ async def test_the_next_invoice_bills_what_the_lost_ones_have_left(site, retenti
     await acts.send(cluster, clicks("early", resent, LONG_AGO[0]) + clicks("later", 50, LATELY[0]))
     invoice = await acts.invoice(cluster, LATELY)
     assert (invoice["total"], invoice["adjustments"]) == ("30.00", [])
+
+
+@pytest.mark.parametrize(("late", "total"), [(20, "20.00"), (50, "0.00")])
+@simulated
+async def test_late_events_before_a_period_that_stays_as_billed_stop_no_invoice(site, late, total):
+    """That period can't give back its share of the budget, so they are billed only if they fit beside it."""
+    cluster, earlier = await with_lost_counts(site), (days_ago(85), days_ago(84))
+    await acts.invoice(cluster, earlier)
+    await acts.send(cluster, clicks("late", late, earlier[0]))
+    assert (await acts.invoice(cluster, LATELY))["total"] == total
+    await acts.send(cluster, clicks("early", 70, LONG_AGO[0]))
+    assert Decimal((await acts.invoice(cluster, (days_ago(1), days_ago(0))))["total"]) + Decimal(total) == min(late, 30)
+
+
+@simulated
+async def test_an_earlier_period_that_no_longer_fits_beside_it_is_refused_with_the_cause(site):
+    cluster, earlier = await with_lost_counts(site), (days_ago(85), days_ago(84))
+    await acts.send(cluster, clicks("late", 50, earlier[0]))
+    with pytest.raises(Conflict, match="A later period has lost events"):
+        await acts.invoice(cluster, earlier)
+    assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
 
 
 async def test_nothing_is_filed_until_the_journal_has_given_the_books_back(monkeypatch):

@@ -28,7 +28,7 @@ from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.late import EpochChanges, duplicates_versions, late_events, late_records
 from kestrel.billing.money import RATES_KEY, RESIDENT_KEYS, NewRates, Rates, check_types
-from kestrel.billing.overbilling import billed_by_owner, check_within_budgets
+from kestrel.billing.overbilling import billed_by_owner, find_excess
 from kestrel.billing.overdelivery import Capper, Walk
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise, with_entries
@@ -279,22 +279,28 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     late = late_events(store, changes.late, job.shared, job.versions)
     epochs = EpochChanges(store, timeline.schedule, job.shared, job.rules)
     since = charges.Since(late, cache(epochs.sums), cache(epochs.may_admit), timeline.incomplete_in)
-    unknown = {
-        each: billed_by_owner(account)
-        for each, account in charges.accounts(issued.values()).items()
-        if stays_as_billed(timeline, account, counts[each])
-    }
-    waiting, caps = credits.waiting(credits.read_credits(store, books), issued.values()), None
+    waiting = credits.waiting(credits.read_credits(store, books), issued.values())
+    history, accounts = History.of(timeline, job.blocks), charges.accounts(issued.values())
     if plan := budgets.read_plan(store, books, tariff):
-        history = History.of(timeline, job.blocks)
         if carried_until:
             balances.check_unsplit(store, books, period, ids_by_period(issued))
         if (first := history.first_counted(plan)) < (last := max(end for _, end in counts)):
             timeline.check_complete(first, last, books.advertiser)
+
+    def draft(unadjusted: set[Period]) -> dict[str, Invoice]:
+        unknown = {each: billed_by_owner(accounts[each]) for each in unadjusted}
         walk = partial(Walk, store, history, books, counts=counts, unknown=unknown)
-        caps = Capper(walk, plan, period, issued.values(), changes, history.start)
-    drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting, unknown)
-    check_within_budgets(plan, issued.values(), drafts.values())
+        caps = Capper(walk, plan, period, issued.values(), changes, history.start) if plan else None
+        drafts = ledger.draft(timeline, subject, tariff, issued, counts, since, caps, waiting, unadjusted)
+        if (excess := find_excess(plan, issued.values(), drafts.values())) is None:
+            return drafts
+        # A period that stays as billed can't give back what earlier ones now take of their budget. So they stay too.
+        last = max(unadjusted.intersection(excess.periods), default=(0, 0))
+        if earlier := {each for each in excess.raised if each < last and each in accounts}:
+            return draft(unadjusted | earlier)
+        raise excess.refusal(unadjusted)
+
+    drafts = draft({each for each, account in accounts.items() if stays_as_billed(timeline, account, counts[each])})
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
         ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)

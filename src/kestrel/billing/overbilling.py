@@ -5,7 +5,7 @@ It shares no counts, balances or rounding with the code that caps bills, so a mi
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 from decimal import Decimal, localcontext
 from typing import NamedTuple
 
@@ -42,31 +42,45 @@ class _Run(NamedTuple):
         return start, end, max(limits) * days
 
 
-def check_within_budgets(plan: Plan, issued: Collection[Invoice], drafts: Collection[Invoice]) -> None:
-    """Raises if the drafts themselves add an excess. An excess that earlier invoices left stops nothing."""
+class Excess(NamedTuple):
+    periods: list[Period]
+    """Those that share the budget."""
+    raised: list[Period]
+    """Those of them for which the drafts bill more."""
+    text: str
+
+    def refusal(self, unknown: Container[Period]) -> Conflict:
+        advice = "The books disagree with the counts; keep a backup, and report this as a bug"
+        if any(each in unknown for each in self.periods):
+            advice = "A later period has lost events, and so stays as billed; send them again, or raise the budget"
+        return Conflict(f"{self.text}, so nothing was issued. {advice}")
+
+
+def find_excess(plan: Plan, issued: Collection[Invoice], drafts: Collection[Invoice]) -> Excess | None:
+    """One that the drafts themselves add. An excess that earlier invoices left stops nothing."""
     if not plan:
-        return
+        return None
     undated = {each.period for each in issued if not each.revision}  # Their adjustments were rounded one by one.
     before, added = _billed(issued), _billed(drafts)
     periods = sorted({*before, *added} - undated)
     with localcontext(EXACT):
         for (owner, kind), run in _runs(plan):
-            raised = (each for each in added if run.start <= each[0] and each[1] <= run.end)
-            raised = (each for each in raised if added[each].get(owner, ZERO) > 0)
-            for start, end, most in {run.allowance(each, periods[-1][1]) for each in raised}:
+            in_run = (each for each in added if run.start <= each[0] and each[1] <= run.end)
+            raised = [each for each in in_run if added[each].get(owner, ZERO) > 0]
+            for start, end, most in sorted({run.allowance(each, periods[-1][1]) for each in raised}):
                 within = periods[bisect_left(periods, (start,)) : bisect_right(periods, end, key=lambda each: each[1])]
                 old, more = (
                     sum((each[period].get(owner, ZERO) for period in within if period in each), ZERO)
                     for each in (before, added)
                 )
                 if more > 0 and old + more > most:
-                    currency = plan.tariff.at(start).rates.currency
-                    raise Conflict(
-                        f"this invoice would bring the bills from {format_minute(within[0][0])} to "
-                        f"{format_minute(within[-1][1])} to {old + more:f} {currency}, and "
-                        f"{budget_name(owner, kind)} allows {most:f}, so nothing was issued. The books disagree "
-                        "with the counts; keep a backup, and report this as a bug"
+                    text = (
+                        f"this invoice would bring the bills for {format_minute(within[0][0])} to "
+                        f"{format_minute(within[-1][1])} up to {old + more:f} {plan.tariff.at(start).rates.currency}, "
+                        f"and {budget_name(owner, kind)} allows {most:f}"
                     )
+                    return Excess(within, sorted({*raised} & {*within}), text)
+    return None
 
 
 def billed_by_owner(account: charges.Account) -> Amounts:

@@ -81,12 +81,13 @@ def write_report(store: FileStore, job: Report) -> documents.Pieces:
         starts = [start for start in starts if start < end]
         shown = max(today, plan.currency_since(now))
         # The first pass finds the stretches in which budgets ran out, and the second their minutes.
-        *_, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
+        used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
         finer, ends = set(starts), dict(zip(starts, [*starts[1:], end], strict=True))
         for start in set(ran_out.values()) - {None}:
             finer.update(range(start or 0, min(ends[start or 0], now + 1)))
-        starts = sorted(finer)
-        used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
+        if len(finer) > len(starts):
+            starts = sorted(finer)
+            used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
         for each in (each for each in spent if each.start >= shown):
             add_shares(shares, each.shares)
         doubt_until = doubt(job.uncounted, job.incomplete, today, now)

@@ -7,7 +7,7 @@ more coarsely, in `unsent.py`.
 
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
@@ -150,7 +150,7 @@ class Meter:
         update: int,
         changes: Entries,
         blocks: Iterable[Entries] | None,
-        live: Iterable[Entries],
+        live: Collection[Entries],
         wanted: str | None,
     ) -> None:
         """`blocks` are all that the sheet has, if they have changed or it `needs_blocks`.
@@ -182,7 +182,9 @@ class Meter:
         self._undescribed[owners] = True
         self._undescribed |= due
         due[[*self.outdated]] = False
-        self._evaluate(due, live, describes=False)
+        # Describing all that a recount has outdated would hold up the stream, if one read of spend had to do it.
+        self._describe(is_refreshed := np.isin(np.arange(len(due)), refreshed), live)
+        self._evaluate(due & ~is_refreshed, live, describes=False)
 
     def _refresh(self, store: FileStore, is_urgent: Mask, wanted: int | None) -> list[int]:
         """Reads outdated openings: the wanted one, and then the urgent ones first. Returns whose they were."""
@@ -227,6 +229,10 @@ class Meter:
             for campaign in ended.tolist():
                 self._members.pop(campaign, None)
         return opened
+
+    def _describe(self, due: Mask, live: Iterable[Entries]) -> None:
+        self._evaluate(due, live, describes=True)
+        self._undescribed &= ~due
 
     def _evaluate(self, due: Mask, live: Iterable[Entries], describes: bool) -> None:
         numbers = [number for number in np.flatnonzero(due).tolist() if number in self._watched]
@@ -310,8 +316,7 @@ class Meter:
         """
         if not self._watched:
             return None
-        self._evaluate(due := self._to_describe(advertiser), live, describes=True)
-        self._undescribed &= ~due
+        self._describe(self._to_describe(advertiser), live)
         both = (self._members, len(self._campaigns)), (self._own_members, len(self._campaigns.advertisers))
         campaigns, own = (pa.array([texts.get(at, "") for at in range(size)], pa.string()) for texts, size in both)
         return campaigns, own
