@@ -50,6 +50,14 @@ def back_up_before_any_block(cluster, folder):
     run(cluster, "backup", folder)
 
 
+async def date_back(store):
+    """Epoch 2 then began with the second hour."""
+    item = await store.get("shared/epochs/2")
+    order = replace(codec.decode(item.value, Order, item.key), open_from=((START + HOUR) // MINUTE,))
+    await store.commit({}, {item.key: codec.encode(order)})
+    await store.close()
+
+
 def test_without_a_bucket_nothing_is_billed_until_confirmed_and_no_id_gets_another_total(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         in_etcd = "--etcd", etcd.location
@@ -102,15 +110,7 @@ def test_the_minutes_of_a_later_block_without_a_replay_are_counted_under_it(star
         back_up_before_any_block(old, backup := tmp_path / "backup")
         reach(old, old.post("/v1/epochs", {"rules": {"block_ips": [FARM]}}).json()["epoch"], "active")
         old.stop()
-
-        async def date_back():
-            store = open_meta(etcd.location, namespace_of(old))
-            item = await store.get("shared/epochs/2")
-            order = replace(codec.decode(item.value, Order, item.key), open_from=((START + HOUR) // MINUTE,))
-            await store.commit({}, {item.key: codec.encode(order)})
-            await store.close()
-
-        asyncio.run(date_back())
+        asyncio.run(date_back(open_meta(etcd.location, namespace_of(old))))
         with successor(old, tmp_path / "new", *in_etcd) as new:
             run(new, "restore", backup, KEEP)
             save(new, clicks("b", START + HOUR, 50))
@@ -318,3 +318,27 @@ def test_a_restore_names_an_invoiced_epoch_whose_order_is_lost(start_cluster, s3
         s3.delete(key)
     with successor(old, tmp_path / "new", "--archive", s3.url) as new:
         assert "are lost: 2." in " ".join(run(new, "restore", backup, KEEP)["notes"])
+
+
+@pytest.mark.parametrize("has_bucket", [True, False])
+def test_after_lost_disks_a_replaced_epochs_list_comes_back_or_holds_invoices(start_cluster, s3: S3, has_bucket):
+    """Bug 2223. The first order is dated back, as if it had been given before the clicks came."""
+    cluster = start_cluster("--partitions", "1", "--lateness", "1s", *("--archive", s3.url) * has_bucket)
+    for addresses in [FARM, *(f"10.1.{n // 256}.{n % 256}" for n in range(2000))], []:
+        reach(cluster, cluster.post("/v1/epochs", {"rules": {"block_ips": addresses}}).json()["epoch"], "active")
+    if has_bucket:
+        await_journal(s3, "lists/", "PAR1")
+    cluster.kill(0, 1, 2)
+    asyncio.run(date_back(open_meta(str(cluster.dir / "meta.sqlite"), "")))
+    for node in range(3):
+        cluster.wipe(node)
+    cluster.restart(0, 1, 2)
+    wait_until(lambda: cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0, "the order")
+    wait_until(lambda: cluster.send(clicks("b", START + HOUR, 50)).status == 202, "the partition to take events")
+    if has_bucket:
+        wait_until(lambda: read(cluster, "/v1/counts", SECOND).json()["windows"][0]["epoch"] == 2, "the recount")
+        save(cluster, clicks("b", START + HOUR, 50))
+        set_price(cluster, "1")
+        assert invoice(cluster, SECOND)["total"] == "5.00"
+    else:
+        wait_until(lambda: "has lost a block list of epoch 2" in str(cluster.status()["problems"]), "the hold")

@@ -23,6 +23,8 @@ STAND_IN = Order(Epoch(2), cancelled=True)
         (None, [FINISHED], [ACTIVATED]),
         (None, [FINISHED, STAGED], [ACTIVATED]),
         (STAGED, [FINISHED], [ACTIVATED]),
+        (None, [FINISHED, replace(ACTIVATED, paused=True)], [ACTIVATED]),  # Bug 2225.
+        (None, [orders.expired(FINISHED), FINISHED], [ACTIVATED]),  # Bug 2032.
         (STAGED, [CANCELLED, STAGED], [CANCELLED]),
         (STAND_IN, [STAGED], [STAGED]),
         (ACTIVATED, [STAGED], []),

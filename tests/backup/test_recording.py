@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.backup import recorder
 from kestrel.cluster.journal_lag import AskJournalLag
-from kestrel.errors import Unavailable
+from kestrel.errors import Conflict, Unavailable
 from tests.backup.model import acts, rig
 from tests.backup.model.acts import LONG_AGO, NOW_MS, is_journal_current, with_history
 from tests.backup.model.rig import simulated, until
@@ -129,3 +129,33 @@ async def test_empty_objects_for_folders_are_passed_over(site):
     await until(lambda: is_journal_current(cluster))
     await acts.restore(new := await acts.start_successor(site, cluster, backup), backup)
     assert sent["id"] in await acts.invoice_ids(new)
+
+
+@pytest.mark.parametrize("stop", ["clean", "power cut"])
+@simulated
+async def test_a_journal_that_is_ahead_of_the_log_shows_a_return_to_snapshots(site, stop):
+    """Bug 2226. The disks and the metadata store all go back."""
+    backup = await acts.back_up(cluster := await with_history(site, archive=True))
+    cluster.stop_all() if stop == "clean" else cluster.crash_all()
+    images, items = {name: disk.image(0).copy() for name, disk in cluster.disks.items()}, dict(cluster.store.items)
+    cluster.start_all()
+    await cluster.await_leader()
+    await acts.send(cluster, acts.clicks("other", 5000, LONG_AGO[0], advertiser="other"))
+    await acts.set_rates(cluster, 2, LONG_AGO[0])
+    sent = await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    cluster.crash_all()
+    cluster.store.items = items
+    for name, image in images.items():
+        cluster.disks[name].images[0] = image
+    cluster.start_all()
+    await cluster.await_leader()
+    assert await cluster.ask(AskJournalLag(0, 0.0)) == []
+    with pytest.raises(Conflict, match="its disks have gone back"):
+        await acts.invoice(cluster, acts.LATELY)
+    assert await acts.invoice(cluster, LONG_AGO) == sent
+    await acts.confirm(cluster)
+    following = await acts.invoice(cluster, acts.LATELY)
+    assert await cluster.ask(AskJournalLag(0, 0.0)) == [] and following["total"] == "0.00"
+    await acts.restore(new := await acts.start_successor(site, cluster, backup), backup)
+    assert await acts.invoice_ids(new) == {sent["id"], following["id"]}

@@ -24,7 +24,7 @@ from kestrel.timeline.lists import file_of
 REQUESTS_AT_ONCE = 8
 RETIRED = "retired"
 """A key beside those of the metadata store. Its document has the fingerprints of the retired secrets."""
-DOCUMENTS, _LISTS = "metadata/", "lists/"
+DOCUMENTS, _LISTS, _ABANDONED = "metadata/", "lists/", "abandoned/"
 _HEAD, _HEAD_CONTENT = "zz-head", codec.wrap(b"Kestrel's journal")
 # Tools leave other objects too, such as an empty one for each folder.
 _DOCUMENT = re.compile(rf"{DOCUMENTS}.+\.[0-9a-f]{{32}}")
@@ -137,6 +137,12 @@ class Journal:
 
     async def delete_contents(self, partition: int, account: str, versions: Collection[int]) -> None:
         await self.bucket.delete([_contents_name(partition, account, each) for each in versions])
+
+    async def set_aside(self, partition: int, account: str, versions: Collection[int]) -> None:
+        """Those contents may be the last trace of an invoice."""
+        for name in (_contents_name(partition, account, each) for each in versions):
+            await self.bucket.set(_ABANDONED + name, (await self.bucket.get(name))[0])
+        await self.delete_contents(partition, account, versions)
 
     async def read_entry(self, partition: int, digest: str) -> bytes:
         value, _ = await self.bucket.get(name := _entry_name(partition, digest))

@@ -14,10 +14,11 @@ from kestrel.epochs.orders import FIRST, Order
 def later_orders(own: Callable[[int], Order | None], found: Iterable[Order]) -> list[Order]:
     """Those to store, in order. `found` may hold several states of one order, and some may be older than `own`."""
     merged: dict[int, Order] = {}
-    for order in sorted(found, key=lambda each: each.expired):
+    for order in sorted(found, key=lambda each: (each.expired, each.ended)):
         number = order.epoch.number
-        # No partition of this cluster has finished it yet.
-        merged[number] = _later(merged.get(number) or own(number), replace(order, finished_events=None))
+        if order.finished_events is not None:  # No partition of this cluster has finished it yet.
+            order = replace(order, finished_events=None, paused=False)
+        merged[number] = _later(merged.get(number) or own(number), order)
     numbers = itertools.takewhile(lambda each: each in merged or own(each), itertools.count(FIRST.epoch.number + 1))
     return [merged[number] for number in numbers if number in merged and merged[number] != own(number)]
 

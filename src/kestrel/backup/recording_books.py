@@ -9,14 +9,19 @@ from typing import TYPE_CHECKING
 from kestrel.backup import journal
 from kestrel.backup.host import Host
 from kestrel.backup.journal import REQUESTS_AT_ONCE, Contents, Journal, ListedBooks
+from kestrel.backup.merging import lists_named
 from kestrel.backup.recorder import Recorder
-from kestrel.backup.recovering import recover_books, shortcomings
+from kestrel.backup.recovering import recover_books, recover_lists, shortcomings, take_back
 from kestrel.backup.work import for_each
 from kestrel.billing import decisions
 from kestrel.billing.books import SHARED, View
 from kestrel.billing.decisions import Digests
 from kestrel.billing.leader import lane_of
 from kestrel.cluster import changes, holds
+from kestrel.counting.epoch import StoredList
+from kestrel.epochs import orders
+from kestrel.epochs.catching_up import first_missed
+from kestrel.epochs.describing import all_orders
 from kestrel.errors import Damaged, KestrelError, NotFound
 from kestrel.files.slices import in_slices
 from kestrel.serving.files import read_files
@@ -28,6 +33,20 @@ if TYPE_CHECKING:
 
 ADVERTISERS_IN_ROUND = 64
 _TAKEN_BACK = "it has taken lost rates or invoices back from the bucket, and may still lack their events and epochs."
+
+_WENT_BACK = (
+    "the bucket's journal has rates or invoices that its log never had, so its disks have gone back, as to snapshots. "
+    "It takes those back, and may still lack their events, epochs, settings and revocations"
+)
+
+
+def _lists_due(partition: Home, order: orders.Order) -> set[StoredList]:
+    """Not those of an epoch that the log still has from its first minute, since they may have expired."""
+    timeline, number = partition.timeline, order.epoch.number
+    is_due = (
+        not timeline.has_finished(number, order.replay_from is not None) or first_missed(partition, order) is not None
+    )
+    return lists_named(order) if is_due and not order.cancelled else set()
 
 
 class BookRecorder(Recorder):
@@ -51,7 +70,10 @@ class BookRecorder(Recorder):
         if partition.timeline.has_first_floor and changes.newest(node.view.documents):
             return False  # First rates are booked with the floor, which is about to follow the settings.
         # This only reads. New disks make a cluster look like a copy, so it doesn't ask whose the journal is.
-        applied = await recover_books(node, partition, Journal(node.config.archive, node.view.cluster.id))
+        own = Journal(node.config.archive, node.view.cluster.id)
+        applied = await recover_books(node, partition, own)
+        async for some in in_slices(await all_orders(node.view), orders.AT_ONCE):
+            await recover_lists(node, partition, own, [each for order in some for each in _lists_due(partition, order)])
         if applied.had_lost:
             cause = " ".join((_TAKEN_BACK, *shortcomings([applied]))).rstrip(".")
             await holds.place(node.view, partition.number, f"journal until {lost_until}", cause)
@@ -70,6 +92,35 @@ class BookRecorder(Recorder):
                 if self._recorded[advertiser] not in listed.versions.get(journal.account_of(advertiser), ()):
                     del self._recorded[advertiser]
         self._listed = listed
+        await self._take_back_abandoned(node, partition, own)
+
+    async def _take_back_abandoned(self, node: Host, partition: Home, own: Journal) -> None:
+        """Contents that this log never had prove that its disks and the metadata store have all gone back.
+
+        Those from before an accepted loss have been read already.
+        """
+        await partition.confirm()
+        timeline, versions = partition.timeline, dict[str, int]()
+        async for advertisers in in_slices([*timeline.books]):
+            versions |= {journal.account_of(name): timeline.books[name].version for name in advertisers}
+        abandoned = {
+            account: found
+            for account, listed in self._listed.versions.items()
+            if (found := [each for each in listed if each > max(versions.get(account, 0), partition.lost_until)])
+        }
+        if not (later := {account: found[-1] for account, found in abandoned.items()}):
+            return
+        key = f"journal at {max(later.values())}"
+        await holds.place(node.view, partition.number, key, _WENT_BACK)
+        if problems := " ".join(shortcomings([await take_back(node, partition, own, later)])):
+            await holds.place(node.view, partition.number, f"{key}, in part", problems.rstrip("."))
+
+        async def set_aside(account: str) -> None:
+            """Or a restore would prefer them to the books' later versions, which may be lower."""
+            await own.set_aside(partition.number, account, abandoned[account])
+            self._listed.versions[account] = sorted({*self._listed.versions[account]} - {*abandoned[account]})
+
+        await for_each(abandoned, set_aside, REQUESTS_AT_ONCE)
 
     def _lacking(self, node: Host, partition: Home) -> str:
         due = [name for name in self._due(partition) if not self._is_listed(partition, name)]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -143,23 +143,27 @@ async def _apply(node: Host, request: ApplyJournal) -> Applied:
     partition, found = node.leading(request.partition), list[Applied]()
     await partition.confirm()
 
-    def lacking() -> list[StoredList]:
-        return [each for each in request.lists if not partition.timeline.holds([own_name(each)])]
-
-    def own_name(stored: StoredList) -> str:
-        return stored.in_partition(partition.number).name
-
     for old in reversed(journals_of(node, request.cluster)):
-        for stored in lacking():
-            with contextlib.suppress(NotFound):  # The answer names it.
-                await _recover_list(node, partition, old, stored)
+        await recover_lists(node, partition, old, request.lists)
         found.append(await recover_books(node, partition, old, {*request.epochs}))
     return Applied(
         any(each.has_books for each in found),
         [name for each in found for name in each.diverged],
-        [each.name for each in lacking()],
+        [each.name for each in request.lists if _lacks(partition, each)],
         [number for each in found for number in each.unordered],
     )
+
+
+def _lacks(partition: Home, stored: StoredList) -> bool:
+    return not partition.timeline.holds([stored.in_partition(partition.number).name])
+
+
+async def recover_lists(node: Host, partition: Home, old: Journal, lists: Iterable[StoredList]) -> None:
+    """Those that the partition lacks, and the journal has. Whatever needs one of the others names it."""
+    for stored in lists:
+        if _lacks(partition, stored):
+            with contextlib.suppress(NotFound):
+                await _recover_list(node, partition, old, stored)
 
 
 async def _recover_list(node: Host, partition: Home, old: Journal, stored: StoredList) -> None:
@@ -167,13 +171,23 @@ async def _recover_list(node: Host, partition: Home, old: Journal, stored: Store
     while offset < file.size:
         chunk = await old.bucket.read(source, offset, min(PART_BYTES, file.size - offset))
         if not (offset := await node.files.receive(file, offset, chunk)):
-            raise Damaged(f"{old.bucket.url}/{source.name} fails its checksum; delete it, and restore again")
+            raise Damaged(f"{old.bucket.url}/{source.name} fails its checksum; delete it, and try again")
     await partition.propose(Lists(await node.files.spread([file], partition.replica.route.nodes)))
 
 
 async def recover_books(node: Host, partition: Home, old: Journal, coming: Collection[int] = ()) -> Applied:
     """Books the journal's entries that come after the partition's own, and were logged in positions that it lost."""
-    versions, diverged, unordered = (await old.books(partition.number)).versions, list[str](), list[int]()
+    versions = (await old.books(partition.number)).versions
+    # Not by the books' own versions, which retention and filing may have raised since the loss.
+    later = {account: each[-1] for account, each in versions.items() if partition.timeline.has_lost(each[-1])}
+    return replace(await take_back(node, partition, old, later, coming), has_books=bool(versions))
+
+
+async def take_back(
+    node: Host, partition: Home, old: Journal, later: Mapping[str, int], coming: Collection[int] = ()
+) -> Applied:
+    """Books the entries that the partition lacks of these accounts' contents, each given by its version."""
+    diverged, unordered = list[str](), list[int]()
 
     def without_lost_epochs(contents: Contents) -> Contents:
         """A new order may take such an epoch's number, and its invoices must not be verified by the lost rules."""
@@ -186,7 +200,7 @@ async def recover_books(node: Host, partition: Home, old: Journal, coming: Colle
     async def recover(account: str) -> None:
         advertiser = f"the account {account}"
         try:
-            contents = without_lost_epochs(await old.read_latest(partition.number, account, versions[account][-1]))
+            contents = without_lost_epochs(await old.read_latest(partition.number, account, later[account]))
             advertiser = contents.advertiser
             attempt = partial(_book_missing, node, partition, old, contents, unordered)
             for _ in range(ATTEMPTS):
@@ -199,12 +213,10 @@ async def recover_books(node: Host, partition: Home, old: Journal, coming: Colle
             log.error("the books of %s in %s are left out: %s", advertiser, old.bucket.url, error)
             diverged.append(advertiser)
 
-    # Not by the books' own versions, which retention and filing may have raised since the loss.
-    later = [account for account, each in versions.items() if partition.timeline.has_lost(each[-1])]
     shared = journal.account_of(SHARED)  # An invoice needs its pinned epochs, so those go first.
     await for_each([account for account in later if account == shared], recover, 1)
     await for_each([account for account in later if account != shared], recover, REQUESTS_AT_ONCE)
-    return Applied(bool(versions), diverged, unordered=unordered, had_lost=bool(later))
+    return Applied(diverged=diverged, unordered=unordered, had_lost=bool(later))
 
 
 def _is_ordered(node: Host, epoch: int) -> bool:

@@ -9,16 +9,18 @@ from kestrel.partition.home import Home
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 
 
-def missed_since(partition: Home, order: Order) -> int | None:
-    """The first of the windows that were open at the order's activation, if they closed before it was in force.
-
-    None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
-    """
+def first_missed(partition: Home, order: Order) -> int | None:
+    """The first of the windows that were open at the order's activation, if they closed before it was in force."""
     timeline, number, start = partition.timeline, order.epoch.number, _open_from(partition, order)
-    if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
+    return start if start < timeline.began.get(number, 0) and start < replay_end(timeline.schedule, number) else None
+
+
+def missed_since(partition: Home, order: Order) -> int | None:
+    """As `first_missed`, but None if they can't be counted under it: a later epoch may have replaced it for that."""
+    if (start := first_missed(partition, order)) is None:
         return None
     epoch = order.epoch.in_partition(partition.number)
-    return start if timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
+    return start if partition.timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
 
 
 def first_owed(view: ClusterView, partition: Home, before: int) -> tuple[int, int]:

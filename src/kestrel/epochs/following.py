@@ -11,12 +11,12 @@ import pyarrow as pa
 
 from kestrel.archive.comparable import comparable_tables
 from kestrel.changes.emptied import list_emptied
-from kestrel.cluster import changes
+from kestrel.cluster import changes, holds
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.tallies import differing
 from kestrel.epochs import beside_replay, orders, retention, staging
-from kestrel.epochs.catching_up import missed_since
+from kestrel.epochs.catching_up import first_missed, missed_since
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
@@ -156,6 +156,8 @@ class ReplayFollower:
         for order in orders.after(node.view, self._caught_up):
             if (number := order.epoch.number) > in_force or (number == in_force and not order.activated):
                 break
+            if partition.lost_until and first_missed(partition, order) is not None:
+                await _regain_lists(node, partition, order)
             if number != other_than and (start := missed_since(partition, order)) is not None:
                 epoch = order.epoch.in_partition(partition.number)
                 make_room_for(partition, epoch)
@@ -164,6 +166,23 @@ class ReplayFollower:
             if number % orders.AT_ONCE == 0:
                 await asyncio.sleep(0)
         return None
+
+
+async def _regain_lists(node: Host, partition: Home, order: Order) -> None:
+    """After an accepted loss, the epoch's lists may be gone from this log although they did govern those windows."""
+    epoch = order.epoch.in_partition(partition.number)
+    if partition.timeline.holds(epoch.list_files()):
+        return
+    if node.config.archive:
+        await holds.require_journal_read(node.view, partition.number, partition.lost_until)
+    try:
+        await _hold_lists(node, partition, epoch)
+    except Conflict:
+        cause = (
+            f"it has lost a block list of epoch {epoch.number}, so the minutes of that epoch have earlier rules. "
+            "Order its rules again in full, with --from its first minute"
+        )
+        await holds.place(node.view, partition.number, f"lists of epoch {epoch.number}", cause)
 
 
 def _is_taking_up_rules(node: Host, partition: Home) -> bool:
