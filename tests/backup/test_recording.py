@@ -137,7 +137,7 @@ async def test_a_journal_that_is_ahead_of_the_log_shows_a_return_to_snapshots(si
     """Bug 2226. The disks and the metadata store all go back."""
     backup = await acts.back_up(cluster := await with_history(site, archive=True))
     cluster.stop_all() if stop == "clean" else cluster.crash_all()
-    images, items = {name: disk.image(0).copy() for name, disk in cluster.disks.items()}, dict(cluster.store.items)
+    images, items = acts.snapshot(cluster), dict(cluster.store.items)
     cluster.start_all()
     await cluster.await_leader()
     await acts.send(cluster, acts.clicks("other", 5000, LONG_AGO[0], advertiser="other"))

@@ -1,13 +1,14 @@
 """Single stories of restores and lost disks, on simulated clusters."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from kestrel.cluster.journal_lag import AskJournalLag
 from kestrel.epochs import orders
+from kestrel.epochs.describing import describe
 from kestrel.errors import Conflict, Expired, Unavailable
 from kestrel.log.entry import Snapshot
 from kestrel.meta import codec
@@ -241,3 +242,51 @@ async def test_a_second_restore_of_a_backup_holds_what_the_first_restored_cluste
     await acts.block(third, ["farm"], LONG_AGO[0])
     assert (await acts.invoice(third, LONG_AGO))["id"] == sent["id"]
     assert (await acts.invoice(third, LATELY))["total"] == "0.00"
+
+
+@simulated
+async def test_nothing_expires_before_the_lost_rates_are_back(site):
+    """Bug 2227."""
+    cluster = await site.start("old", acts.NOW_MS, archive=True)
+    await acts.send(cluster, clicks("old", 1000, LONG_AGO[0]))
+    left = acts.snapshot(cluster)
+    await acts.set_rates(cluster, 1)
+    await acts.set_retention(cluster, 60 * DAY_MS)
+    await until(lambda: is_journal_current(cluster))
+    site.objects.shows_page = True
+    await acts.lose_disks(cluster, left=left)
+    await asyncio.sleep(10)
+    site.objects.shows_page = False
+    await acts.confirm(cluster)
+    await until(lambda: cluster.timeline.floor > LONG_AGO[1])
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "1000.00"
+
+
+@simulated
+async def test_a_cut_waits_for_the_replays_that_a_log_must_repeat(site):
+    """Bug 2228."""
+    left = acts.snapshot(cluster := await with_history(site))
+    for _ in range(3):
+        await acts.block(cluster, ["other"], LATELY[0])
+    await acts.block(cluster, ["farm"], LONG_AGO[0])
+    await acts.set_retention(cluster, 60 * DAY_MS)
+    await acts.lose_disks(cluster, left=left)
+    await until(lambda: cluster.timeline.floor > LONG_AGO[1] and cluster.timeline.has_finished(5, replays=True))
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "100.00"
+
+
+@simulated
+async def test_after_a_loss_an_ended_epoch_is_active_only_once_its_windows_are_recounted(site):
+    """Bug 2228."""
+    left = acts.snapshot(cluster := await with_history(site))
+    await acts.block(cluster, ["farm"])
+    dated_back = replace(orders.known(cluster.node.view, 2), open_from=(minute := LONG_AGO[0],))
+    with patch("kestrel.epochs.following._advance", AsyncMock(return_value=False)):
+        cluster.crash_all()
+        cluster.store.put({"shared/epochs/2": codec.encode(dated_back)})
+        await acts.lose_disks(cluster, left=left)
+        await until(lambda: cluster.timeline.in_force.number == 2)
+        (described,) = await describe(cluster.node, [orders.known(cluster.node.view, 2)])
+        assert described["state"] == "replaying"
+    await acts.await_active(cluster, 2)
+    assert cluster.timeline.epoch_of(minute).number == 2

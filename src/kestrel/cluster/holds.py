@@ -84,6 +84,13 @@ async def require_none(view: ClusterView, partition: int, lost_until: int) -> No
             raise Conflict(f"the invoices of partition {partition} are held: {hold.cause}. {RELEASE}")
 
 
+async def may_expire(view: ClusterView, partition: int, lost_until: int, has_journal: bool) -> bool:
+    """Not while lost settings, rates or invoices may still come back: they decide which counts must be kept."""
+    if restore.is_unconfirmed(view) or (has_journal and not await has_read_journal(view, partition, lost_until)):
+        return False
+    return not (lost_until and any(each.partition == partition for each in known(view)))
+
+
 async def has_read_journal(view: ClusterView, partition: int, lost_until: int) -> bool:
     """Whether the partition has taken back from its bucket what its last accepted loss took from its books."""
     key, done = f"{_JOURNAL_READ}{partition}", b"%d" % lost_until

@@ -96,7 +96,7 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
             order = await _record_finish(view, order, done)
         except KestrelError as error:
             waiting = str(error)
-    elif order.finished_events is not None and any(part.answered and not part.finished for part in parts):
+    elif order.finished_events is not None and any(map(_is_unfinished, parts)):
         order = replace(order, finished_events=None)  # A partition has gone back, as after `trust-disks`.
     if order.finished_events is not None:
         done = total = order.finished_events
@@ -121,6 +121,10 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
         "waiting": order.problem or (None if order.ended else waiting),
         "switch_after": times.format_time(switch_after) if switch_after and not order.paused else None,
     }
+
+
+def _is_unfinished(part: Progress) -> bool:
+    return part.answered and (part.catching_up or not part.finished)
 
 
 def describe_rules(order: Order, epoch: Epoch) -> dict[str, Any]:

@@ -119,7 +119,8 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
     for number, replays, activated in request.epochs:
         found.append(progress := _progress_of(partition, number, replays, activated))
-        if progress.finished and (order := orders.known(node.view, number)) and not order.ended:
+        order = orders.known(node.view, number) if progress.finished else None
+        if order and (partition.lost_until or not order.ended):
             try:
                 progress.catching_up = missed_since(partition, order) is not None
             except Unavailable:  # It has missed minutes, and can't tell at present whether it has the rules for them.

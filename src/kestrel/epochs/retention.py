@@ -64,7 +64,8 @@ def awaited_by_cut(view: ClusterView, partition: Home) -> tuple[int, int]:
         return waits[0]
     waits.append(first_owed(view, partition, cut))
     for due in orders.after(view, timeline.last_replay):
-        if due.activated and not due.ended and due.replay_from is not None:
+        # Also one that has ended, since a log that has gone back must carry it out again.
+        if due.activated and not due.abandoned and due.replay_from is not None:
             waits.append((due.replay_from, due.epoch.number))
     if replay:
         order = orders.known(view, replay.epoch.number)

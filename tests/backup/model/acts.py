@@ -144,10 +144,17 @@ async def stand_still(cluster, milliseconds):
     await until(lambda: cluster.timeline.exact_until >= cluster.true_ms() // MINUTE_MS - 1)
 
 
-async def lose_disks(cluster, down_ms=5000):
+def snapshot(cluster):
+    return {name: disk.image(0).copy() for name, disk in cluster.disks.items()}
+
+
+async def lose_disks(cluster, down_ms=5000, left=None):
+    """`left` is a `snapshot`, which the disks then go back to."""
     cluster.crash_all()
     cluster.set_clocks(cluster.true_ms() + down_ms)
     cluster.empty_disks()
+    for name, image in (left or {}).items():
+        cluster.disks[name].images[0] = image
     cluster.start_all()
     cluster.trust_disks()
     await cluster.await_leader()
