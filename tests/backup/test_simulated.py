@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.cluster.journal_lag import AskJournalLag
-from kestrel.epochs import orders
-from kestrel.epochs.describing import describe
+from kestrel.counting.epoch import Epoch
+from kestrel.epochs import creating, orders
+from kestrel.epochs.describing import all_orders, describe
+from kestrel.epochs.ordering import NewEpoch
 from kestrel.errors import Conflict, Expired, Unavailable
 from kestrel.log.entry import Snapshot
 from kestrel.meta import codec
@@ -290,3 +292,57 @@ async def test_after_a_loss_an_ended_epoch_is_active_only_once_its_windows_are_r
         assert described["state"] == "replaying"
     await acts.await_active(cluster, 2)
     assert cluster.timeline.epoch_of(minute).number == 2
+
+
+@pytest.mark.parametrize("disaster", ["restore", "lost disks"])
+@simulated
+async def test_no_edit_of_history_is_taken_while_a_replay_is_being_repeated(site, disaster):
+    """Bug 2229. It would take the old rules for those minutes' own. The last replay that was ordered is cancelled."""
+    backup, left = await acts.back_up(cluster := await with_history(site)), acts.snapshot(cluster)
+    await acts.block(cluster, ["farm"], LONG_AGO[0])
+    if disaster == "restore":
+        cancelled = orders.Order(Epoch(3), LATELY[0], cancelled=True, based_on=2)
+        cluster.store.put({"shared/epochs/3": codec.encode(cancelled)})
+        await acts.block(cluster, ["farm", "live"])
+    edit = NewEpoch(add={"block_publishers": ["other"]}, replay_from=LONG_AGO[0] * MINUTE_MS)
+    with patch("kestrel.epochs.following._advance", AsyncMock(return_value=False)):
+        if disaster == "restore":
+            await acts.restore(cluster := await acts.start_successor(site, cluster, backup), backup)
+        else:
+            await acts.lose_disks(cluster, left=left)
+        await asyncio.sleep(2)
+        with pytest.raises(Conflict, match="epoch 2 is replaying"):
+            await creating._admit(cluster.node, edit, await all_orders(cluster.node.view))
+    await acts.await_active(cluster, 2)
+    await asyncio.sleep(2)
+    assert await creating._admit(cluster.node, edit, await all_orders(cluster.node.view))
+
+
+@pytest.mark.parametrize("end", [LONG_AGO[1], days_ago(50)])
+@simulated
+async def test_an_expired_period_whose_counts_are_lost_stays_as_it_was_billed(site, end):
+    """Bug 2031. The longer period has only begun to expire."""
+    cluster = await with_history(site, archive=True)
+    await acts.send(cluster, kept := clicks("kept", 7, days_ago(55)) + clicks("new", 10, LATELY[0]))
+    await acts.invoice(cluster, (LONG_AGO[0], end))
+    await acts.set_retention(cluster, 60 * DAY_MS)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, kept)
+    assert (await acts.confirm(cluster))["released"]
+    following = await acts.invoice(cluster, LATELY)
+    assert (following["total"], following["adjustments"]) == ("10.00", [])
+
+
+@simulated
+async def test_a_period_within_retention_stays_as_billed_until_its_events_are_back(site):
+    """Bug 2221."""
+    cluster = await with_history(site, archive=True)
+    await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]) + clicks("new", 10, LATELY[0]))
+    await acts.confirm(cluster)
+    assert (await acts.invoice(cluster, LATELY))["total"] == "10.00"
+    await acts.send(cluster, clicks("farm", 903, LONG_AGO[0], "farm"))
+    assert (await acts.invoice(cluster, (days_ago(9), days_ago(8))))["total"] == "3.00"

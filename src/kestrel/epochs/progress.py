@@ -120,7 +120,7 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     for number, replays, activated in request.epochs:
         found.append(progress := _progress_of(partition, number, replays, activated))
         order = orders.known(node.view, number) if progress.finished else None
-        if order and (partition.lost_until or not order.ended):
+        if order and (partition.timeline.lost or not order.ended):
             try:
                 progress.catching_up = missed_since(partition, order) is not None
             except Unavailable:  # It has missed minutes, and can't tell at present whether it has the rules for them.
