@@ -4,6 +4,7 @@ Afterwards every period is billed what a plain count gives, once. One whose coun
 """
 
 import asyncio
+import re
 from collections import Counter
 from decimal import Decimal
 
@@ -30,7 +31,7 @@ def period_of(part):
 
 class Story:
     def __init__(self, site):
-        self.site, self.draw = site, site.random
+        self.site, self.draw = site, site.draw
         self.events, self.prices, self.blocks, self.revoked, self.credits = [], [], [], [], []
         self.invoices = {}
         """By id, all that were sent to advertisers and not withdrawn."""
@@ -122,9 +123,10 @@ class Story:
         advertiser, period = advertiser or self.draw.choice(ADVERTISERS), period or self.draw.choice(PERIODS)
         try:
             issued = await acts.invoice(self.cluster, period, advertiser)
-        except Expired:
-            assert self.seen["lost disks"] and period[0] < self.cluster.timeline.floor, "a period can't be invoiced"
-            return
+        except Expired as error:  # The operator bills the rest, as the error advises.
+            first = parse_minute(re.search(r"counts before (\S+)", str(error))[1])
+            assert self.seen["lost disks"] and first <= self._expired_until(), "a period can't be invoiced"
+            return await self.invoice(advertiser, (first, period[1])) if first < period[1] else None
         if issued["id"] not in self.invoices:
             self.invoices[issued["id"]] = issued
             for each in {period, *map(period_of, issued["adjustments"])}:
@@ -201,9 +203,7 @@ class Story:
         taken = {*await acts.send(self.cluster, self.events), *kept}
         oldest = TODAY - self.retention_ms // MINUTE_MS + DAY_MINUTES
         rejected = [each for each in self.events if each not in taken and each.minute >= oldest]
-        assert all(each.minute < self.cluster.timeline.floor for each in rejected), (
-            "events within retention were rejected"
-        )
+        assert all(each.minute < self._expired_until() for each in rejected), "events within retention were rejected"
         self.events = [each for each in self.events if each in taken]
 
     async def _repeat_rates(self, saved, is_restore):
@@ -272,10 +272,13 @@ class Story:
             if advertiser == "acme":
                 assert total == lines - 2 * len(self.credits), "a credit is missing, or given twice"
             else:
-                assert total == min(lines, self.budget or END_OF_TIME), "the total is not what the budget allows"
+                assert total == min(lines, self.budget or END_OF_TIME), f"{total} is billed for lines of {lines}"
 
     def _expired_until(self):
-        return max(self.cluster.timeline.floor, (self.cluster.true_ms() - self.retention_ms) // MINUTE_MS)
+        """A partition that begins again doesn't take back what the cluster had deleted before."""
+        timeline = self.cluster.timeline
+        deleted = timeline.change.floor if timeline.change and self.seen["lost disks"] else 0
+        return max(timeline.floor, deleted, (self.cluster.true_ms() - self.retention_ms) // MINUTE_MS)
 
 
 async def story(site):
