@@ -134,7 +134,8 @@ async def _admit(node: Host, new: NewEpoch, earlier: list[Order]) -> list[Beginn
     if new.start is not None:
         await _require_in_reach(node, new.start)
     if new.start is not None or new.undo is not None:
-        await _require_ended(node, [order for order in earlier if order.replay_from is not None][-1:])
+        replays = [each for each in earlier if each.replay_from is not None and not (each.cancelled or each.abandoned)]
+        await _require_ended(node, replays[-1:])  # A partition carries them out in order.
     if not new.needs_history(earlier):
         return []
     await _require_ended(node, [in_force_among(earlier)])
@@ -165,7 +166,8 @@ async def _require_in_reach(node: Host, start: int) -> None:
 
 
 async def _require_ended(node: Host, some: list[Order]) -> None:
-    for each in await describe(node, [order for order in some if not order.ended]):
+    """Also those that had ended, since a partition that has gone back must carry them out again."""
+    for each in await describe(node, some):
         if each["state"] not in ("active", "cancelled"):
             raise Conflict(
                 f"epoch {each['epoch']} is {each['state']}; {_how_to_end(each)}. "

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 from kestrel import levels
 from kestrel.backup import recording
 from kestrel.billing.advertisers import Census
-from kestrel.cluster import layouts, restore
+from kestrel.cluster import holds, layouts
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import beside_replay, expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
@@ -125,7 +125,7 @@ def _is_hurried(partition: Home) -> bool:
 
 
 async def _expire(node: Node, partition: Home) -> bool:
-    if restore.is_unconfirmed(node.view):  # The retention may have been raised after the backup.
+    if not await holds.may_expire(node.view, partition.number, partition.lost_until, bool(node.config.archive)):
         return False
     return await expire(node, partition, first_awaited(node.view, partition))
 
