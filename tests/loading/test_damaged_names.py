@@ -65,4 +65,4 @@ def test_a_user_agent_is_found_without_a_space(write, kind, name):
 def test_bad_bytes_in_one_message_reject_no_other():
     sound = json.dumps(EVENT | {"campaign": "c\ufffd"}, ensure_ascii=False).encode()
     events = to_events([sound, sound.replace("\ufffd".encode(), b"\xff")], Mapping())
-    assert (events.lines.tolist(), [each.line for each in events.rejects]) == ([0], [1])
+    assert events.decoded().indexes.tolist() == [0]

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from kestrel.loading import delimited
+from kestrel.loading.text import Text
 
 NOON = 1_799_064_000_000
 HEADER = "id,type,advertiser,campaign,time,user_agent"
@@ -275,3 +276,11 @@ def test_a_row_reads_the_same_by_either_parser(read, delimiter, make_ids, monkey
     mixed = read(text, *flags)
     monkeypatch.setattr(delimited, "WIDEST_PATTERN", 0)
     assert len(mixed.events) > 300 and mixed == read(text, *flags)
+
+
+@pytest.mark.parametrize("start", ["\n", "Report\n", "\n \nReport\n\n"])
+def test_a_pause_before_the_header_loses_no_row(read, monkeypatch, start):
+    """A pipe's piece ends where its writer pauses."""
+    whole = Text.read
+    monkeypatch.setattr(Text, "read", lambda text, size=0: whole(text, 1))
+    assert read(start + CLEAN, "--format=csv").events == EVENTS

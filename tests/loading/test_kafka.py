@@ -16,11 +16,11 @@ import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 from kestrel.client import AsyncClient
-from kestrel.errors import Invalid
 from kestrel.loading import messages, relay
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.rejects import Rejects
+from kestrel.loading.wanted import Gate
 from tests.client.fake_gateway import FakeGateway
 from tests.cluster import event, wait_until
 
@@ -260,15 +260,6 @@ async def test_what_piles_up_goes_in_one_request_and_in_the_order_of_its_offsets
     assert brokers.committed() == 12
 
 
-def test_a_mistyped_key_stops_it_before_anything_is_sent(monkeypatch):
-    monkeypatch.setattr(messages, "SEARCHED_MESSAGES", 3)
-    gate, value = messages.Gate(Mapping(click_column="clikc")), json.dumps(event("e", click=1)).encode()
-    gate.add([value, value])
-    assert "clikc" in gate.reason
-    with pytest.raises(Invalid, match="none of 3 messages has clikc"):
-        gate.add([value])
-
-
 def test_a_registrys_framing_is_read_around_json():
     framed = [b"\0\0\0\0" + schema + json.dumps(event("e")).encode() for schema in (b"\1", b"\n", b"{")]
     assert not any(map(messages.is_binary, [*framed, b""]))
@@ -291,7 +282,7 @@ def test_no_value_stops_it_or_costs_its_neighbours(mapping):
             b'{"id":1,%b' % good[1:].replace(b'"c1"', deep),
         ]
     for value in odd:
-        messages.Gate(mapping).add([value])
+        Gate(mapping).add(messages.texts_in([value]))
         events = messages.to_events([value, b"", good], mapping, ["a", "b", "c"])
         decoded = events.decoded()
         assert events.lines[decoded.indexes[-1]] == 2, value
@@ -303,10 +294,7 @@ def test_a_bad_byte_costs_only_an_event_whose_name_it_is_in():
         json.dumps(event("e", **{name: "?"})).encode().replace(b"?", b"\xff") for name in ("campaign", "user_agent")
     ]
     events = messages.to_events(values, Mapping())
-    assert events.lines.tolist() == [1]
-    assert [(each.line, each.reason) for each in events.rejects] == [
-        (0, "campaign is not valid text; send it as UTF-8")
-    ]
+    assert events.decoded().indexes.tolist() == [1] and "campaign" in events.decoded().reasons[0]
 
 
 def test_a_broker_that_is_down_is_named_in_each_report_and_floods_no_log(shared_cluster, tmp_path):

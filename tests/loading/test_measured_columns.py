@@ -16,9 +16,10 @@ from kestrel.epochs import fields
 from kestrel.errors import Invalid, Unavailable
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import fitted, with_measured_fields
-from kestrel.loading.messages import Gate, to_events
+from kestrel.loading.messages import to_events
 from kestrel.loading.rows import Events
 from kestrel.loading.source import Layout, Source
+from kestrel.loading.wanted import Gate
 from tests.cluster import KESTREL, wait_until
 from tests.serving.reading import ok, this_minute
 
@@ -209,7 +210,7 @@ def test_a_summed_field_may_first_turn_up_late_in_json(tmp_path, small_pieces):
 
 def test_a_consumer_waits_for_the_key_of_an_amount_and_does_not_move_a_summed_one():
     message = json.dumps({"id": "e", **EVENT, "winPrice": 2}).encode()
-    (gate := Gate(Mapping(amounts={"price": "wimPrice"}))).add([message])
+    (gate := Gate(Mapping(amounts={"price": "wimPrice"}))).add([message.decode()])
     assert gate.reason == "sending nothing until a message has wimprice"
     moving = replace(MEASURED, amounts={"revenue": "winPrice"})
     assert moving.may_drop_keys

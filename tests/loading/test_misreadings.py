@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from kestrel.loading import duplicates, jsonrows
+from kestrel.loading import duplicates, wanted
 
 NOON = 1_799_064_000_000
 HEADER = ["id", "type", "advertiser", "campaign", "time", "title"]
@@ -154,7 +154,7 @@ def test_a_key_that_no_row_has_stops_the_import_before_anything_is_sent(read, fl
 def test_a_key_may_turn_up_late_but_not_too_late(read, small_pieces, monkeypatch):
     text = ndjson(*map(event, range(9)), event(9, click=True))
     assert values(read(text, "--click-column", "click"), "type") == ["impression"] * 10 + ["click"]
-    monkeypatch.setattr(jsonrows, "SEARCHED_BYTES", 200)
+    monkeypatch.setattr(wanted, "SEARCHED_BYTES", 200)
     assert "no row in the first" in read(text, "--click-column", "click").message
 
 

@@ -79,6 +79,7 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
     add("--decimal", choices=MARKS, help="the decimal mark, which says what 1.250 and 1,250 mean")
     add("--key", action="append", default=[], metavar="FIELD[=COLUMN]", help="a view's field: read it as text")
     add("--without", action="append", default=[], metavar="FIELD", help="let these events miss that sum or view")
+    add("--optional", action="append", default=[], metavar="KEY", help="a key that few events have: don't wait for it")
     add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
     add("--clean", action="store_true", help="trim ids and names, and give their accents one spelling")
     add("--verbatim", action="store_true", help="take text exactly as written: spaces, accents, names such as 2.0")
@@ -211,6 +212,7 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
         keys=keys,
         decimal=MARKS.get(args.decimal),
         without=tuple(args.without),
+        optional=tuple(map(column_key, args.optional)),
         constants={_field(name): value for name, value in constants},
         values=values,
         nulls=tuple(args.null),

@@ -45,8 +45,9 @@ def cleaned(field: str, text: pa.Array) -> pa.Array:
 
 def reject_rewritten(field: str, text: pa.Array, faults: Faults, pattern: str = RESPELLED) -> None:
     """The one test of a damaged name, for whatever is compared as text: in events, rates and block lists."""
-    is_rewritten = mask_of(pc.match_substring_regex(text, f"^(?:{pattern})$"))
-    faults.add(is_rewritten, lambda row: f"{field} {shown(text[row])} {REWRITTEN}")
+    if any(map(layout_of(text)[1].tobytes().__contains__, b".,+ '\xa0\x80")):  # Each pattern needs one of these bytes.
+        is_rewritten = mask_of(pc.match_substring_regex(text, f"^(?:{pattern})$"))
+        faults.add(is_rewritten, lambda row: f"{field} {shown(text[row])} {REWRITTEN}")
 
 
 def reject_changed(field: str, written: pa.Array, clean: pa.Array, faults: Faults) -> None:

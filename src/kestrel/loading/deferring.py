@@ -13,6 +13,7 @@ from kestrel.client.sender import AsyncSender
 from kestrel.client.transport import Transport
 from kestrel.errors import Conflict, Invalid, KestrelError
 from kestrel.limits import MIB
+from kestrel.storage.descriptors import open_descriptor
 
 BUFFER_BYTES = 256 * MIB
 _CLOSE_S = 2.0
@@ -20,8 +21,8 @@ _CLOSE_S = 2.0
 
 class DeferredEvents:
     def __init__(self, transport: Transport, rejects: Path) -> None:
-        """Its queue lies beside the file of rejects. Beside a pipe or a terminal, it is in memory."""
-        is_file = not rejects.is_symlink() and (rejects.is_file() or not rejects.exists())
+        """Its queue lies beside the file of rejects. Beside a pipe, a terminal or /dev/stdout, it is in memory."""
+        is_file = not open_descriptor(rejects) and (rejects.is_file() or not rejects.exists())
         self._transport, self._folder = transport, Path(f"{rejects}.retry") if is_file else None
         self._senders: list[AsyncSender] = []
 

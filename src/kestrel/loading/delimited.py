@@ -34,11 +34,16 @@ def read_delimited(
     text: Text, mapping: Mapping, delimiter: str | None, has_header: bool, was_taken: Mask
 ) -> Iterator[Rows]:
     """The rows that a source has taken must read as they did, whatever has been appended."""
-    head = text.read_lines(256 * KIB)
+    head, delimiters = "", DELIMITERS if delimiter is None else (delimiter,)
+    while piece := text.read_lines(256 * KIB):  # A pipe may pause before its header.
+        lines = (head := head + piece).split("\n", HEAD_LINES)[:HEAD_LINES]
+        keys = ({*map(column_key, _cells(line, each))} for line in lines for each in delimiters)
+        if head.strip() and (
+            not has_header or len(lines) == HEAD_LINES or any(map(mapping.needed_keys.issubset, keys))
+        ):
+            break
     if not head.strip():
         return
-    lines = head.split("\n", HEAD_LINES)[:HEAD_LINES]
-    delimiters = DELIMITERS if delimiter is None else (delimiter,)
     if has_header:
         skipped, delimiter, names = _find_header(lines, delimiters, mapping)
     else:

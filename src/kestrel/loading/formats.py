@@ -14,10 +14,10 @@ from typing import Any
 import msgspec
 
 from kestrel.errors import Invalid
-from kestrel.loading.jsonrows import has_key
 from kestrel.loading.kafka import Partition, Stretch
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.messages import FRAME_BYTES, is_binary
+from kestrel.loading.paths import has_key
 from kestrel.loading.registry import Registry, Schema
 from kestrel.loading.rows import column_key, shown
 from kestrel.loading.values import Binary, field_text, kept_text
@@ -74,7 +74,7 @@ class Formats:
         """Whether that one is a Protobuf message which leaves this key out."""
         value = messages[index].value()
         parse = self._parsers.get(frame := b"" if value[0] else _frame_of(value))
-        return parse is not None and not has_key(_protobuf().on_the_wire(parse(value[len(frame) :])), column_key(key))
+        return parse is not None and not has_key(_protobuf().on_the_wire(parse(value[len(frame) :])), key)
 
     async def _learn(self, value: bytes, may_ask: bool) -> None:
         if self._registry is None:
@@ -104,11 +104,7 @@ class Formats:
                     stretch.flaws[index] = f"the message does not fit its schema ({cause}); its content is in Base64"
 
     def _as_json(self, values: list[bytes]) -> list[bytes]:
-        if (
-            len(frames := {*map(_frame_of, values)}) == 1
-            and (frame := frames.pop())
-            and (read := self._readers.get(frame))
-        ):
+        if len(frames := {*map(_frame_of, values)}) == 1 and values[0] and (read := self._readers.get(min(frames))):
             return self._lines(read([*map(_body_of, values)]))
         texts, places = [*values], defaultdict[bytes, list[int]](list)
         for index, value in enumerate(values):

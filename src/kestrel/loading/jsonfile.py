@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
-from kestrel.loading.jsonrows import has_key
+from kestrel.loading.paths import has_key
 from kestrel.loading.rows import Events, lines_of, mask_of
 from kestrel.loading.text import PIECE_CHARACTERS, Text
 

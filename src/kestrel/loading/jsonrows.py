@@ -1,11 +1,8 @@
 """What an import does to JSON events: takes them apart for mapping or, without flags, only cleans their fields."""
 
-import json
 import re
-from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,65 +12,16 @@ import pyarrow.compute as pc
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
-from kestrel.errors import Invalid
-from kestrel.limits import MIB
 from kestrel.loading import cleaning, jsontext
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.mapping import AGENT_AS_ONE_WORD, COMPARED, FIELDS, NAMES, Mapping, advice_on
-from kestrel.loading.members import to_rows
-from kestrel.loading.paths import Ambiguous, in_json, name_for
-from kestrel.loading.rows import Events, Faults, Integers, column_key, mask_of, shown
+from kestrel.loading.mapping import AGENT_AS_ONE_WORD, COMPARED, FIELDS, NAMES, Mapping
+from kestrel.loading.members import to_rows, values_of
+from kestrel.loading.rows import Events, Faults, Integers, column_key, mask_of
 
-SEARCHED_BYTES = 128 * MIB
 _PLAIN = re.compile(rb'".*|-?\d+')
 _NULLS = dict.fromkeys(NAMES, r"\N NULL #N/A") | {"user": r"\N NULL #N/A NA N/A n/a NaN nan None <NA> (null) -"}
 """How programs write a null in a table. Many users would become one, and a click cap would take their clicks."""
 _members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-
-
-def record_of(line: str) -> dict[str, Any] | None:
-    """For a look at its keys."""
-    with suppress(ValueError, RecursionError):
-        return record if isinstance(record := json.loads(line), dict) else None
-    return None
-
-
-def has_key(record: dict[str, Any], key: str) -> bool:
-    try:
-        if name_for(key, record) is None:
-            in_json(record, key)
-    except (LookupError, Ambiguous) as error:
-        return isinstance(error, Ambiguous)
-    return True
-
-
-def with_needed_keys(batches: Iterator[Events], mapping: Mapping) -> Iterator[Events]:
-    """Holds the events back until each needed key has turned up in one.
-
-    Any row may lack a key, so only its absence from all shows a typing error. By then nothing must have been sent,
-    because a second import would only add duplicates of the events that lack the field.
-    """
-    missing, held, size = {*mapping.needed_keys, *mapping.renamed}, [], 0
-    first: dict[str, Any] | None = None
-    for events in batches:
-        held.append(events)
-        for line in events.json.to_pylist():
-            if (record := record_of(line)) is not None:
-                first = record if first is None else first
-                missing = {key for key in missing if not has_key(record, key)}
-            if not missing:
-                break
-        if not missing or (size := size + events.json.nbytes) > SEARCHED_BYTES:
-            break
-    if missing and first is not None:
-        where = f" in the first {SEARCHED_BYTES // MIB} MiB" if size > SEARCHED_BYTES else ""
-        raise Invalid(
-            f"no row{where} has {' or '.join(sorted(missing))}; the first has "
-            f"{', '.join(map(shown, list(first)[:30])) or 'no keys'}; {advice_on(missing)}"
-        )
-    while held:
-        yield held.pop(0)
-    yield from batches
 
 
 def mapped(events: Events, mapping: Mapping) -> Events:
@@ -113,35 +61,18 @@ def _members_of(line: str) -> dict[str, msgspec.Raw]:
     return _members(without_half_pairs(line.lstrip("\ufeff")))
 
 
-class _Typed(msgspec.Struct):
-    type: str
-
-
-_typed = msgspec.json.Decoder(_Typed).decode
-
-
 def _of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
     """The events that would be valid if the cluster had their types, in groups, with their indexes."""
     columns, indexes, reasons = events.decoded()
     yield columns, indexes
-    by_type = defaultdict[str, list[int]](list)
-    for index in reasons:
-        with suppress(msgspec.DecodeError, RecursionError):
-            name = _typed(without_half_pairs(events.json[index].as_py())).type
-            if name not in BUILT_IN_TYPES and TYPE_NAME.fullmatch(name):
-                by_type[name].append(index)
-    names = [*by_type]
-    for first in range(0, len(names), MOST_ADDED_TYPES):
-        types = names[first : first + MOST_ADDED_TYPES]
-        places = np.concatenate([by_type[name] for name in types])
-        columns, indexes, _ = Events(places, events.json.take(places)).decoded(types)
-        yield columns, places[indexes]
-
-
-def garbled(events: Events) -> list[int]:
-    """The indexes of the events in which an id or name lost bytes."""
-    texts = ((indexes, columns.text(name)) for columns, indexes in _of_any_type(events) for name in NAMES)
-    return [at for own, text in texts for at in own[mask_of(pc.match_substring(text.to_arrow(), "\ufffd"))].tolist()]
+    if len(others := np.array([*reasons], np.int64)):
+        types = pc.ascii_trim(values_of(events.json.take(others), "type"), '"')
+        names = [name for name in types.drop_null().unique().to_pylist() if name not in BUILT_IN_TYPES]
+        names = [*filter(TYPE_NAME.fullmatch, names)]
+        for some in (names[first : first + MOST_ADDED_TYPES] for first in range(0, len(names), MOST_ADDED_TYPES)):
+            places = others[mask_of(pc.is_in(types, pa.array(some)))]
+            columns, indexes, _ = Events(places, events.json.take(places)).decoded(some)
+            yield columns, places[indexes]
 
 
 def damaged(events: Events, mapping: Mapping) -> dict[int, str]:

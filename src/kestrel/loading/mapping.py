@@ -68,6 +68,8 @@ class Mapping:
     """The fields of the cluster's views. Like `summed`, they can refuse a file or a row, but change no event."""
     without: tuple[str, ...] = ()
     """Fields of sums and views that these events may miss."""
+    optional: tuple[str, ...] = ()
+    """The keys of JSON that are rare, so that their absence shows no typing error."""
     unset: str | None = None
     """Whether an amount that Protobuf leaves out is `zero` or `missing`."""
     reads: Literal["json", "table", "parquet"] = "json"

@@ -26,7 +26,7 @@ from kestrel.errors import Invalid
 from kestrel.loading import amounts, cleaning, values
 from kestrel.loading.jsonrows import changed, damaged, mapped
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.members import Members, mend_half_pairs
+from kestrel.loading.members import members_of, values_of
 from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
 
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
@@ -48,13 +48,9 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
     return replace(mapping, summed=summed, viewed=viewed)
 
 
-def _members(events: Events) -> Members:
-    return Members(mend_half_pairs(events.json)[0], arrays=False)
-
-
 def check_names(events: Events, mapping: Mapping) -> list[str]:
     """`Mapping.check_measured` for JSON that is not yet mapped, where each row has its own names. Returns them all."""
-    members = _members(events)
+    members = members_of(events.json)
     for field in mapping.measured:
         for name in members.names_of(members.named(field, measure_key)) or [""]:
             mapping.check_measured([name])
@@ -67,24 +63,22 @@ def mapped_messages(events: Events, mapping: Mapping, is_unset: Callable[[int, s
     `is_unset` says whether the message of a line leaves out the key for which its format has put a 0.
     """
     if mapping.measured:
-        mapping.check_measured(mapping.measured.intersection(_members(events).names))
+        mapping.check_measured(mapping.measured.intersection(members_of(events.json).names))
     events, reasons = fitted(mapped(events, mapping), replace(mapping, summed={}, viewed=()), {})
     events = events.without(reasons)
-    for field in mapping.summed if is_unset and mapping.unset != "zero" and len(events.lines) else ():
+    if is_unset is None or mapping.unset == "zero" or not len(events.lines):
+        return events
+    for field in mapping.summed.keys() - mapping.constants.keys():
         key, *_ = mapping.sources.get(field, [mapping.amounts.get(field, field)])
-        zeros = np.flatnonzero(_match(_column(events, field), r'"?0(\.0)?"?') & _are_summed(events, field, mapping))
-        unset = [row for row in zeros.tolist() if is_unset and is_unset(events.lines[row], key)]
-        if unset and not mapping.unset and field not in mapping.constants:
+        is_zero = _match(values_of(events.json, field), r'"?0(\.0)?"?') & _are_summed(events, field, mapping)
+        unset = [row for row in np.flatnonzero(is_zero).tolist() if is_unset(events.lines[row], key)]
+        if unset and not mapping.unset:
             raise Invalid(
                 f"a sum reads {field}, and a message has 0 or no value for it. Protobuf writes those alike unless the "
                 "field is `optional`, so pass --unset zero or --unset missing"
             )
-        events = changed(events, {row: {field: None} for row in unset if field not in mapping.constants})
+        events = changed(events, {row: {field: None} for row in unset})
     return events
-
-
-def _column(events: Events, field: str) -> pa.Array:
-    return (members := _members(events)).column(members.named(field, str), take=False)
 
 
 def _were_texts(events: Events, field: str, raw: pa.Array) -> Mask:
@@ -92,7 +86,7 @@ def _were_texts(events: Events, field: str, raw: pa.Array) -> Mask:
 
 
 def marks_of(events: Events, field: str) -> set[str]:
-    return amounts.marks_in((raw := _column(events, field)).filter(_were_texts(events, field, raw)))
+    return amounts.marks_in((raw := values_of(events.json, field)).filter(_were_texts(events, field, raw)))
 
 
 def fitted(
@@ -106,7 +100,7 @@ def fitted(
     reasons = damaged(events, mapping) | {index: flaws[int(events.lines[index])] for index in flawed}
     if not ((fields := {*mapping.measured, *mapping.amounts, *mapping.keys}) and len(events.lines)):
         return events, reasons
-    members, changes = _members(events), defaultdict[int, dict[str, str | None]](dict)
+    members, changes = members_of(events.json), defaultdict[int, dict[str, str | None]](dict)
     for field in sorted(fields):
         rows = members.rows[named := members.named(field, str)]
         for row in rows[1:][rows[1:] == rows[:-1]].tolist():

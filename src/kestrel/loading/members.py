@@ -6,6 +6,7 @@ the members that are only passed on are never parsed. `journal/mapping-json.md` 
 
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from decimal import Decimal
 
 import msgspec
@@ -19,17 +20,16 @@ from kestrel.loading import jsontext
 from kestrel.loading.mapping import FIELDS, NAMES, Mapping
 from kestrel.loading.rows import Events, Integers, Mask, Rows, column_key, layout_of, mask_of
 
-_UNREADABLE = (msgspec.DecodeError, ArithmeticError, RecursionError)
-_object = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _value = msgspec.json.Decoder(float_hook=Decimal).decode
 
 
 def to_rows(events: Events, mapping: Mapping) -> Rows:
     """A key may be a path, such as `device.ip`."""
-    reader, (lines, mended) = _Reader(), mend_half_pairs(events.json)
+    reader, (lines, mended) = _Reader(), _mend_half_pairs(events.json)
     members = Members(lines, arrays=False)
-    for row in members.unread.tolist():
-        reader.reasons[row] = f"is not a JSON object: {_why_unread(lines[row].as_py())}"
+    if len(unread := members.unread):
+        why = Events(unread, events.json.take(unread)).decoded().reasons
+        reader.reasons = {row: f"is not a JSON object: {why.get(at, '')}" for at, row in enumerate(unread.tolist())}
     found = reader.find(members, {key: key for key in mapping.read_keys})
     columns = {key: reader.texts(key, found[key]) for key in sorted(found)}
     for key in (key for name in NAMES for key in mapping.sources.get(name, ())):
@@ -47,11 +47,20 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
     return Rows(events.lines[kept], columns, rejects, rest.take(kept), ids, numeric=numeric)
 
 
+def members_of(lines: pa.Array) -> "Members":
+    return Members(_mend_half_pairs(lines)[0], arrays=False)
+
+
+def values_of(lines: pa.Array, name: str) -> pa.Array:
+    """Each line's member of exactly this name, as JSON."""
+    return (members := members_of(lines)).column(members.named(name, str), take=False)
+
+
 def _has_backslash(text: pa.Array) -> bool:
     return bool((layout_of(text)[1] == ord("\\")).any())
 
 
-def mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
+def _mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
     """Also returns the rows that it changed."""
     if not _has_backslash(lines):
         return lines, []
@@ -59,16 +68,6 @@ def mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
     whole = pa.array(map(without_half_pairs, lines.filter(suspect).to_pylist()), pa.string())
     changed = np.flatnonzero(suspect)[mask_of(pc.not_equal(whole, lines.filter(suspect)))].tolist()
     return pc.replace_with_mask(lines, suspect, whole) if changed else lines, changed
-
-
-def _why_unread(line: str) -> str:
-    try:
-        _object(line)
-    except msgspec.DecodeError as error:
-        return str(error)
-    except RecursionError:
-        pass
-    return "nested too deeply"
 
 
 class Members:
@@ -88,7 +87,7 @@ class Members:
         self._is_taken = np.zeros(len(self.rows), np.bool_)
 
     def named(self, key: str, simplified: Callable[[str], str] = column_key) -> Integers:
-        """The members that `paths.name_for` would choose. If an object has several, the key is ambiguous there."""
+        """The members of this key. Its exact spelling wins. If an object has several, the key is ambiguous there."""
         wanted = simplified(key)
         is_spelling = np.array([simplified(each) == wanted for each in self.names], np.bool_)
         members = np.flatnonzero(is_spelling.take(self._codes))
@@ -169,28 +168,20 @@ class _Reader:
         if is_plain.all():
             return text
         others, rows = raw.filter(~is_plain).dictionary_encode(), np.flatnonzero(~is_plain)
-        parsed: list[str | None] = [None] * len(others.dictionary)
-        reasons = {}
-        for index, other in enumerate(others.dictionary.to_pylist()):
-            try:
-                parsed[index] = _text(key, other)
-            except _UNREADABLE as error:
-                reasons[index] = str(error) if isinstance(error, _NotText) else f"{key} must be text or a number"
-        for row, index in zip(rows.tolist(), others.indices.to_pylist(), strict=True) if reasons else ():
-            if index in reasons:
+        parsed, reasons = zip(*(_text(key, other) for other in others.dictionary.to_pylist()), strict=True)
+        for row, index in zip(rows.tolist(), others.indices.to_pylist(), strict=True) if any(reasons) else ():
+            if reasons[index]:
                 self.reasons.setdefault(row, reasons[index])
         return pc.replace_with_mask(text, ~is_plain, pa.array(parsed, pa.string()).take(others.indices))
 
 
-class _NotText(msgspec.DecodeError):
-    pass
-
-
-def _text(key: str, raw: str) -> str | None:
-    if isinstance(value := _value(raw), list):
-        if len(value) > 1:
-            raise _NotText(f"{key} is a list of {len(value)} values; name one, as in {key}.0")
-        value = value[0] if value else None
-    if isinstance(value, dict | list):
-        raise _NotText(f"{key} must be text or a number")
-    return value if value is None or isinstance(value, str) else jsontext.dumps(value)
+def _text(key: str, raw: str) -> tuple[str | None, str]:
+    """Also the reason to reject it, if there is one."""
+    with suppress(msgspec.DecodeError, ArithmeticError, RecursionError):
+        if isinstance(value := _value(raw), list):
+            if len(value) > 1:
+                return None, f"{key} is a list of {len(value)} values; name one, as in {key}.0"
+            value = value[0] if value else None
+        if not isinstance(value, dict | list):
+            return value if value is None or isinstance(value, str) else jsontext.dumps(value), ""
+    return None, f"{key} must be text or a number"

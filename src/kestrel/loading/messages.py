@@ -5,20 +5,17 @@ bytes of a schema's id before it.
 """
 
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.errors import Invalid
 from kestrel.loading.jsonfile import taken_apart
-from kestrel.loading.jsonrows import garbled, has_key, record_of
-from kestrel.loading.mapping import Mapping, advice_on
+from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import mapped_messages
 from kestrel.loading.rows import Events, lines_of
 
-SEARCHED_MESSAGES = 10_000
 FRAME_BYTES = 5
 _BOM = "\ufeff".encode()
 _STRING = rb'"(?:[^"\\]++|\\.)*+"'
@@ -40,17 +37,17 @@ def to_events(
         texts = [_texts(value) for value in values]
         lines = lines.repeat([*map(len, texts)])
         data = b"\n".join([*(text for each in texts for text in each), b""])
-    readable = data if data.isascii() else data.decode(errors="replace").encode()
+    # A bad byte becomes half of a surrogate pair. As in the API, that is U+FFFD, but is rejected in an id or name.
+    readable = data if data.isascii() else data.decode(errors="surrogateescape").encode(errors="backslashreplace")
     events = taken_apart(Events(lines, lines_of(readable)))
     if mapping.make_ids:
         places = pa.array(np.arange(len(events.lines)) - events.lines.searchsorted(events.lines)).cast(pa.string())
         events.ids = pc.binary_join_element_wise(pa.array(names, pa.string()).take(events.lines), places, "-")
-    events = mapped_messages(events, mapping, is_unset) if len(lines) else events
-    suspect = () if readable == data else garbled(events)
-    lossy = (
-        at for at in suspect if (text := _text(values[events.lines[at]])).decode(errors="replace").encode() != text
-    )
-    return events.without(dict.fromkeys(lossy, "an id or name is not valid text; send it as UTF-8"))
+    return mapped_messages(events, mapping, is_unset) if len(lines) else events
+
+
+def texts_in(values: Iterable[bytes]) -> Iterator[str]:
+    return (text.decode(errors="replace") for value in values for text in _texts(value))
 
 
 def is_binary(value: bytes) -> bool:
@@ -89,29 +86,3 @@ def _items(array: bytes) -> list[bytes] | None:
             items.append(array[start : at - 1].strip())
             start = at
     return items if not depth and at == len(array) else None
-
-
-class Gate:
-    """Holds messages back while the flags look wrong, since a committed message is never read again."""
-
-    def __init__(self, mapping: Mapping) -> None:
-        self._missing = set() if mapping.is_identity else {*mapping.needed_keys, *mapping.renamed}
-        """The keys that the mapping names, until each has turned up. One may be a typing error."""
-        self._searched = 0
-
-    @property
-    def reason(self) -> str:
-        """Empty while messages may pass."""
-        return f"sending nothing until a message has {' and '.join(sorted(self._missing))}" if self._missing else ""
-
-    def add(self, values: Iterable[bytes]) -> None:
-        for value in values if self._missing else ():
-            for text in _texts(value):
-                record = record_of(text.decode(errors="replace")) or {}
-                self._missing = {key for key in self._missing if not has_key(record, key)}
-            if not self._missing:
-                break
-            self._searched += 1
-        if self._missing and self._searched >= SEARCHED_MESSAGES:
-            names = " or ".join(sorted(self._missing))
-            raise Invalid(f"none of {self._searched:,} messages has {names}; {advice_on(self._missing)}")

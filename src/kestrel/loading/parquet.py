@@ -1,6 +1,7 @@
 """Parquet. A row's number stands in for its line."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import BinaryIO
 
 import numpy as np
@@ -12,7 +13,7 @@ from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import values
 from kestrel.loading.mapping import FIELDS, Mapping
-from kestrel.loading.paths import Ambiguous, in_column
+from kestrel.loading.paths import in_column
 from kestrel.loading.rows import Rows, column_key, mask_of
 
 ROWS_IN_BATCH = 16_384
@@ -30,7 +31,8 @@ class Parquet:
     def read(self, mapping: Mapping) -> Iterator[Rows]:
         names = self._file.schema_arrow.names
         keys = {column_key(name): name for name in names}
-        paths = {key: keys[root] for key in mapping.read_keys - keys.keys() if (root := _root(key)) in keys}
+        roots = {key: column_key(key.partition(".")[0]) for key in mapping.read_keys - keys.keys()}
+        paths = {key: keys[root] for key, root in roots.items() if root in keys}
         mapping.check_columns([*names, *paths], "in the file")
         mapping.check_measured(names)
         for path, root in paths.items():
@@ -54,12 +56,10 @@ class Parquet:
     def _check_path(self, path: str, root: str) -> None:
         """A type names neither a map's keys nor a list's length, so this reads on until a row has the path."""
         steps = path.split(".")[1:]
-        try:
+        with suppress(LookupError):
             columns = (in_column(batch.column(root), steps) for batch in self._batches([root]))
             if not self._file.metadata.num_rows or any(column.null_count < len(column) for column in columns):
                 return
-        except (LookupError, Ambiguous):
-            pass
         raise Invalid(f"no row has {path}; {root} is a {self._file.schema_arrow.field(root).type}")
 
     def _checked(self, name: str, column: pa.Array) -> pa.Array:
@@ -96,7 +96,3 @@ def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict
             infinite = np.flatnonzero(mask_of(pc.is_inf(column))).tolist()
             reasons |= dict.fromkeys(infinite, f"{name} is infinite, which no sum takes; mend it")
     return reasons
-
-
-def _root(path: str) -> str:
-    return column_key(path.partition(".")[0])

@@ -9,36 +9,25 @@ import pyarrow.compute as pc
 from kestrel.loading.rows import column_key, mask_of
 
 
-class Ambiguous(ValueError):
-    pass
-
-
-def name_for(key: str, record: dict[str, Any]) -> str | None:
-    """The object's spelling of a key. The exact one wins over loose ones."""
-    names = [key] if key in record else [name for name in record if column_key(name) == column_key(key)]
-    if len(names) > 1:
-        raise Ambiguous(f"{key} appears twice; send it once")
-    return names[0] if names else None
-
-
-def in_json(value: Any, path: str) -> Any:
-    """Raises `LookupError` if nothing is there, not even null."""
-    for step in path.split("."):
-        if isinstance(value, list) and step.isdecimal():
-            value = value[int(step)]
-        elif isinstance(value, dict) and (name := name_for(step, value)) is not None:
-            value = value[name]
-        else:
-            raise KeyError(step)
-    return value
+def has_key(value: Any, path: str) -> bool:
+    """Whether parsed JSON has anything there, even null. A path can also be one member's name, dots and all."""
+    step, _, below = path.partition(".")
+    members = value.items() if isinstance(value, dict) else enumerate(value) if isinstance(value, list) else ()
+    keyed = ((column_key(str(name)), each) for name, each in members)
+    return any(key == column_key(path) or (key == column_key(step) and has_key(each, below)) for key, each in keyed)
 
 
 def in_column(column: pa.Array, steps: list[str]) -> pa.Array:
-    """Raises `LookupError` if the column's type has no such path."""
+    """Raises `LookupError` if the column's type has no such path, or several. The exact spelling wins."""
     for step in steps:
         kind = column.type
-        if pa.types.is_struct(kind) and (name := name_for(step, dict.fromkeys(kind.names))) is not None:
-            column = pc.struct_field(column, [name])
+        if pa.types.is_struct(kind):
+            names = (
+                [step] if step in kind.names else [name for name in kind.names if column_key(name) == column_key(step)]
+            )
+            if len(names) != 1:
+                raise KeyError(step)
+            column = pc.struct_field(column, names)
         elif pa.types.is_map(kind):
             keys = [key for key in column.keys.unique() if column_key(str(key)) == column_key(step)]
             found = [pc.map_lookup(column, key, "first") for key in keys]

@@ -40,11 +40,12 @@ from kestrel.loading.kafka import Commit, Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import with_measured_fields
-from kestrel.loading.messages import Gate, to_events
+from kestrel.loading.messages import texts_in, to_events
 from kestrel.loading.offsets import UNREADABLE_MESSAGES, Offsets
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Integers, Reject
+from kestrel.loading.wanted import SEARCHED_MESSAGES, Gate
 
 PILED_BYTES = 64 * MIB
 """Reading pauses once the messages that wait take about this much memory."""
@@ -269,7 +270,11 @@ class Relay:
             for key, each in stretches.items():
                 if each.began_at >= 0:
                     self._offsets[key] = Offsets(each.generation, each.began_at)
-            self.gate.add(value for each in stretches.values() for value in each.values)
+            self.gate.add(texts_in(value for each in stretches.values() for value in each.values))
+            if self.gate.searched >= SEARCHED_MESSAGES and all(
+                each.has_earlier_spans for each in self._current().values()
+            ):
+                self.gate.check(f"event among {self.gate.searched:,}")
             held += stretches.items()
             if held and self._mapping.make_ids and self._topic.cluster is None:
                 await self._topic.learn_cluster(held[0][0].topic)
@@ -481,13 +486,15 @@ class Relay:
                     due[key].committed = commit.offset
 
     def _commit_for(self, offsets: Offsets) -> Commit:
-        metadata = offsets.metadata(self._witness.settled, self._topic.metadata_bytes)
+        room = self._topic.metadata_bytes - len(self.gate.noted_in("{}"))
+        metadata = self.gate.noted_in(offsets.metadata(self._witness.settled, room))
         return Commit(offsets.generation, offsets.committable, metadata)
 
     async def _take_earlier_marks(self) -> None:
         if new := {key: each for key, each in self._current().items() if not each.has_earlier_spans}:
             for key, metadata in (await self._topic.metadata(new) or {}).items():
                 new[key].take_earlier(metadata)
+                self.gate.take_earlier(metadata)
                 self._witness.ask_soon()
 
     async def _report_deleted(self) -> bool:

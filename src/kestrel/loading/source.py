@@ -14,10 +14,11 @@ import threading
 import zipfile
 import zlib
 from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +33,7 @@ from kestrel.loading import cleaning, w3c
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
-from kestrel.loading.jsonrows import mapped, with_needed_keys
+from kestrel.loading.jsonrows import mapped
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import Survey, check_names, fitted, marks_of
 from kestrel.loading.parquet import Parquet
@@ -41,6 +42,7 @@ from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text
 from kestrel.loading.timeformat import TimeFormat
+from kestrel.loading.wanted import with_needed_keys
 from kestrel.loading.writers import is_being_written
 from kestrel.settings import MINUTE_MS
 
@@ -126,7 +128,9 @@ class Source:
         """Nothing, for a pipe."""
         again = Source(self.name, replace(self._layout, checks_first=False), mapping)
         again.was_taken, again._names = self.was_taken, self._names
-        return (part.convert() for part in again.parts()) if self.size is not None else iter(())
+        with ThreadPoolExecutor() as pool, closing(again.parts()) as parts:
+            while self.size is not None and (some := [*islice(parts, 4)]):
+                yield from pool.map(lambda part: part.convert(), some)
 
     def _marks_of(self, field: str) -> set[str]:
         with self._searching:
@@ -252,7 +256,7 @@ class Source:
             case other:
                 delimiter = layout.delimiter or ("\t" if other == "tsv" else None)
                 return read_delimited(text, self.mapping, delimiter, layout.has_header, self.was_taken)
-        return batches if self.mapping.is_identity else with_needed_keys(batches, self.mapping)
+        return with_needed_keys(batches, self.mapping)
 
     def _checked(self, file: Any, unpack: Callable[[Any], Any], stack: ExitStack) -> Any:
         """Raises if the file is damaged. A flipped bit often unpacks into rows that look right."""

@@ -1,0 +1,59 @@
+"""What a consumer must remember from one start to the next."""
+
+import asyncio
+import json
+
+import pytest
+
+from kestrel.errors import Invalid
+from kestrel.loading import relay
+from kestrel.loading.deferring import DeferredEvents
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.wanted import Gate
+from tests.cluster import event
+from tests.loading.test_kafka import brokers  # noqa: F401
+from tests.loading.test_kafka_losses import relaying, until
+
+# ruff: noqa: F811
+
+
+async def test_a_mistyped_key_stops_it_but_a_rare_one_need_turn_up_only_once(brokers, tmp_path, monkeypatch):
+    monkeypatch.setattr(relay, "SEARCHED_MESSAGES", 3)
+    monkeypatch.setattr(relay.Relay, "_keep_checking", lambda _: asyncio.sleep(0))  # Each start has a new gateway.
+    right, mistyped = (Mapping(amounts={"revenue": key}) for key in ("total", "totl"))
+    brokers.produce([event("sale", total=2)], partition=0)
+    async with relaying(brokers, tmp_path, mapping=right, cluster="ab" * 6) as run:
+        await until(lambda: brokers.committed() == 1)
+    brokers.produce([event(f"e{number}") for number in range(5)], partition=0)
+    async with relaying(brokers, tmp_path, mapping=mistyped, cluster="ab" * 6) as run:
+        with pytest.raises(Invalid, match="no event among 5 has totl"):
+            await run.task
+    assert (run.gateway.written, brokers.committed()) == ([], 1)
+    async with relaying(brokers, tmp_path, mapping=right, cluster="ab" * 6) as run:
+        await until(lambda: brokers.committed() == 6 or run.task.done())
+    assert len(run.gateway.written) == 5
+
+
+@pytest.mark.parametrize(
+    ("metadata", "missing"),
+    [('{"kestrel":1,"spans":[]}', set()), ("", {"total"}), ("[1]", {"total"}), ("{}", {"total"})],
+)
+def test_a_group_of_the_previous_release_has_proved_its_keys(metadata, missing):
+    (gate := Gate(Mapping(amounts={"revenue": "total"}))).add([json.dumps(event("e"))])
+    gate.take_earlier(metadata)
+    assert gate.missing == missing
+
+
+def test_a_key_that_is_declared_rare_is_not_waited_for(read):
+    flags = json.dumps(event("e")) + "\n", "--amount=revenue=Order.Total"
+    assert "or pass --optional KEY" in read(*flags, name="a.ndjson").message
+    assert len(read(*flags, "--optional=Order.Total", name="a.ndjson").events) == 1
+
+
+async def test_retries_wait_on_disk_also_if_the_file_of_rejects_is_a_link(brokers, tmp_path):
+    (tmp_path / "rejects").symlink_to(tmp_path / "elsewhere")
+    async with relaying(brokers, tmp_path) as run:
+        deferred = DeferredEvents(run.relay._transport, tmp_path / "rejects")
+        deferred.add([json.dumps(event("e")).encode()])
+        await deferred.close()
+    assert (tmp_path / "rejects.retry" / "0").is_dir()
