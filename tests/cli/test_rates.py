@@ -241,6 +241,7 @@ def test_a_table_takes_the_amounts_and_dates_that_events_do():
 
     meant = "2027-01-31T15:00:00Z", "1.125", "0.40", "5000"
     assert edit("2027-02-01;1.125;0.40;5000") == edit("1 Feb 2027;1,125;0,40;5 000") == meant
+    assert edit("2027-02-01;1.125;0.40;5,000") == edit("2027-02-01;1,125;0,40;5.000") == meant
     assert edit("01.02.2027;1,125;0,40;5.000", decimal="comma", time_format="%d.%m.%Y") == meant
     assert edit("2027/1/31 15:00 UTC;1.125;0.40;5,000", decimal="point") == meant
     assert edit("2027-02-01;1.125;0.40;5.000", decimal="point")[3] == "5.00"

@@ -29,6 +29,8 @@ _UNUSUAL = re.compile(r"""^['“=]|["#;,\t]|//|E\+""")
 _DOMAIN_AND_MORE = re.compile(r"[\w-]+(?:\.[\w-]+)+[,:]?\s")
 _COUNTED = re.compile(r"^#\d|[,;\t]\d+(?:[,;\t]|$)")
 """A report's row, whose name may begin with #."""
+_PRODUCT = re.compile(r"[A-Za-z]/\d")
+"""As in FarmBot/2, which no heading has."""
 _FORMULA = re.compile(r'="+([^"]*)"')
 """How a spreadsheet is told that a number is text."""
 
@@ -60,7 +62,7 @@ def read_list(rule: str, path: Path) -> list[str]:
 
 def _is_heading(rule: str, cell: str) -> bool:
     """The rule's name or its field's, in any case, as in `block_ips`, `IP address` or `User-Agent`."""
-    field = rule.removeprefix("block_").removesuffix("s").replace("_", "")
+    field = "(useragent|agent|ua)" if rule == SUBSTRINGS else rule.removeprefix("block_").removesuffix("s")
     return bool(re.fullmatch(f"(block(ed)?)?{field}(id|name|address|addresse)?s?", re.sub(r"[\W_]", "", cell.lower())))
 
 
@@ -130,6 +132,11 @@ def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[
     heading = next((number for number, line in first if _is_heading(rule, line)), 0)
     if heading:
         note(f"{path}: reading the values below the heading on line {heading}.")
+    elif rule == SUBSTRINGS and is_table and lines and not _PRODUCT.search(lines[0][1]):
+        raise Invalid(
+            f"{path}, line {lines[0][0]}: {lines[0][1][:100]!r} may be a heading, and would block every agent that "
+            "holds it; give the file the heading user_agent"
+        )
     for number, line in lines:
         try:
             if number > heading:

@@ -115,8 +115,8 @@ def limit_of(written: Any) -> Any:
     return None if isinstance(written, str) and written.strip().lower() == "none" else written
 
 
-def budget(text: str, what: str, decimal: str | None) -> str | None:
-    return None if limit_of(text) is None else typed.money(text, what, decimal, "`none` or an amount")
+def budget(text: str, what: str, decimal: str | None, proven: Collection[str] = ()) -> str | None:
+    return None if limit_of(text) is None else typed.money(text, what, decimal, proven, "`none` or an amount")
 
 
 def read_edits(name: str, advertiser: str | None, verbatim: bool, notation: Notation = Notation()) -> list[Edit]:  # noqa: B008
@@ -203,7 +203,8 @@ def _read_table(name: str, only: str | None, verbatim: bool, notation: Notation)
     """Each row is like the command with those flags. Rows with one advertiser and date make one change."""
     edits: dict[tuple[str, str], Edit] = {}
     rows = [*_rows(name, notation)]
-    proven = marks_in(pa.array([cells[key].strip() for _, cells in rows for key in cells.keys() & PRICES], pa.string()))
+    amounts = [cells[key].strip() for _, cells in rows for key in cells.keys() & {*PRICES, *BUDGET_COLUMNS}]
+    proven = marks_in(pa.array(amounts, pa.string()))
     for source, cells in rows:
         row = {column: text for column, cell in cells.items() if (text := cell.strip())}
         for column in row.keys() & {"advertiser", "campaign"}:
@@ -228,7 +229,7 @@ def _read_table(name: str, only: str | None, verbatim: bool, notation: Notation)
             target = values.setdefault("campaigns", {}).setdefault(campaign, {}) if is_own else values
             if column in BUDGET_COLUMNS:
                 target, key = target.setdefault("budgets", {}), BUDGET_COLUMNS[column]
-                value = budget(text, f"{source}: the {column}", notation.decimal)
+                value = budget(text, f"{source}: the {column}", notation.decimal, proven)
             if target.setdefault(key, value) != value:
                 earlier = target[key] or "none"
                 raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {earlier!r} for the same")

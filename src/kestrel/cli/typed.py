@@ -33,8 +33,13 @@ def price(text: str, what: str, decimal: str | None, proven: Collection[str] = "
     return number or text
 
 
-def money(text: str, what: str, decimal: str | None, kind: str = "an amount") -> str:
-    """A budget or a credit. Few currencies have three places, so nothing but the flag makes 5.000 five."""
+def money(text: str, what: str, decimal: str | None, proven: Collection[str] = (), kind: str = "an amount") -> str:
+    """A budget or a credit. Few currencies have three places, so nothing but the flag makes 5.000 five.
+
+    It is five thousand also where the only `proven` decimal mark is the comma, and likewise 5,000.
+    """
+    if not decimal and re.fullmatch(amounts.EITHER, text) and text[-4] not in proven:
+        decimal = next((name for name, mark in amounts.MARKS.items() if mark in proven), None)
     return re.sub(r"(\.\d\d)0$", r"\1", price(text, what, decimal, (), kind))
 
 

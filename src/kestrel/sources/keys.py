@@ -33,8 +33,8 @@ def keys_of(events: Columns, ids: NDArray[np.uint64], summed: Mapping[str, tuple
 
 def verdicts(asked: Keys, logged: Keys, window: int) -> NDArray[np.uint8]:
     """A `Verdict` for each asked row. Its original is the first logged one with its id within `window` minutes."""
-    ids = np.unique(np.append(asked["id"], logged["id"]))
-    ours, theirs = (ids.searchsorted(each["id"]) << 32 | each["time"] // MINUTE_MS for each in (asked, logged))
+    both = np.append(asked["id"], logged["id"]), np.append(asked["time"], logged["time"])
+    ours, theirs = np.split(np.unique(both[0], return_inverse=True)[1] << 32 | both[1] // MINUTE_MS, [len(asked)])
     places, firsts = np.unique(theirs, return_index=True)
     ranges = np.stack([places.searchsorted(ours - window), places.searchsorted(ours + window, "right")], axis=1)
     order = ours.argsort()

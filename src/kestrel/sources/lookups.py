@@ -108,7 +108,7 @@ def search(
     selection = Selection(Minutes(*edges), through=question.through, advertisers=sorted(question.advertisers))
     parts = selection.parts(store, msgpack.decode(files, type=list[FileRef]))
     asked = np.frombuffer(question.keys, KEY)
-    wanted, found, positions = np.unique(asked["id"]), [asked[:0]], [np.zeros(0, np.int64)]
+    wanted, found, positions = np.sort(asked["id"]), [asked[:0]], [np.zeros(0, np.int64)]
     for events in filter(len, chain((selection.open(part).events() for part in parts), select_tail(tail, selection))):
         ids = id_keys(events)[:, 0]
         if (is_wanted := wanted.take(wanted.searchsorted(ids), mode="clip") == ids).any():
