@@ -38,18 +38,20 @@ class Peer:
         self.view, self.pings, self.name = ClusterView(config.open_meta()), 0, name
         await self.view.start(config)
         self.network = Network(name, "secret", self._resolve, None, self.view.membership)
+        self._ports = {}
+        self.view.membership.install(self.network)
         self.network.handle(Ping, self._answer)
         await self.network.start("127.0.0.1", 0)
 
     async def ping(self, other):
-        self._port = other.network.port
+        self._ports[other.name] = other.network.port
         await self.network.call(other.name, Ping(), int, 30)
 
     def cut_from_store(self):
         self.view.meta.get = fail
 
     async def _resolve(self, name):
-        return f"127.0.0.1:{self._port}"
+        return f"127.0.0.1:{self._ports[name]}"
 
     async def _answer(self, _):
         self.pings += 1
@@ -132,11 +134,24 @@ async def test_a_node_that_has_moved_is_admitted(start):
     assert a.pings == 2
 
 
-async def test_a_node_that_restarted_unseen_is_admitted_while_the_store_is_down(start):
-    a, b = await start("original", "a"), await start("original", "b")
+async def test_a_copy_at_the_original_address_is_refused_while_the_store_is_down(start, tmp_path):
+    """Bug 1."""
+    a, b, c = [await start("original", name) for name in "abc"]
     await b.ping(a)
+    await a.ping(c)
+    copy_store(tmp_path)
+    a.cut_from_store()
+    a.pings = 0
+    await check_refused(a, await start("copy", "b", "b.original"), "can't ask the metadata store")
+
+
+async def test_a_node_that_restarted_unseen_is_admitted_on_the_word_of_another(start):
+    a, b, c = [await start("original", name) for name in "abc"]
+    await b.ping(a)
+    await a.ping(c)
     a.cut_from_store()
     restarted = await start("original", "b")
+    await restarted.ping(c)
     await asyncio.gather(restarted.ping(a), a.ping(restarted))
     assert (a.pings, restarted.pings) == (2, 1)
 

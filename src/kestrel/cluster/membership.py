@@ -6,6 +6,7 @@ none of its nodes' runs is in the original's. Both ends of a connection check, a
 
 import asyncio
 import contextlib
+import random
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
 from kestrel.cluster.identity import read_cluster
 from kestrel.cluster.records import CLAIMS, MEMBERS, Cluster, Member
-from kestrel.errors import Conflict, Damaged, Unavailable, Unconfirmed, Unreachable
+from kestrel.errors import Conflict, Damaged, KestrelError, Unavailable, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
@@ -31,9 +32,12 @@ from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.cluster.checked_store import CheckedStore
+    from kestrel.net.rpc import Network
 
 _COORDINATOR_WAIT_S = 0.3
 _STORE_WAIT_S = 0.5
+_PEERS_WAIT_S = 0.5
+_PEERS_ASKED = 4
 _ASK_AGAIN_S = 2.0
 _REMEMBERED = 4096
 
@@ -41,6 +45,14 @@ _REMEMBERED = 4096
 @topic(0x9AB2940E)
 class AskObjection(Struct, frozen=True):
     """From a serving process to its node."""
+
+    peer: Origin
+
+
+@levels.since(8)
+@topic(0x6C1F7B35)
+class AskRun(Struct, frozen=True):
+    """From a node whose store doesn't answer. Answered with whether the receiver has seen that run in the store."""
 
     peer: Origin
 
@@ -118,6 +130,12 @@ class Membership:
         self._admitted: dict[str, Origin] = {}
         self._strangers: OrderedDict[Origin, float] = OrderedDict()
         """With when the store last said so."""
+        self._network: Network | None = None
+
+    def install(self, network: "Network") -> None:
+        self._network = network
+        network.handle(AskObjection, lambda ask: self.objection(ask.peer))
+        network.handle(AskRun, self._tell_run)
 
     async def objection(self, peer: Origin) -> str:
         mine, who = self.origin, f"node {peer.node} at {peer.address}"
@@ -130,15 +148,11 @@ class Membership:
             release = Member(peer.node, "", "", "", (), run=peer.run).release
             return f"{who} runs Kestrel {release}, and the cluster has been upgraded to level {level}; upgrade it"
         recorded = await self._is_recorded(peer)
-        if recorded:
+        if recorded or (recorded is None and peer not in self._strangers and await self._is_vouched_for(peer)):
             self._admitted[peer.node] = peer
             self._strangers.pop(peer, None)
             return ""
         if recorded is None and peer not in self._strangers:
-            # A node that restarted just before the store failed must not be shut out. A copy's is at another address.
-            known = self._directory.known(peer.node) or self._admitted.get(peer.node)
-            if known and known.address == peer.address:
-                return ""
             return f"{who} is new to node {mine.node}, which can't ask the metadata store about it"
         return (
             f"{who} did not start from the metadata store of node {mine.node} at {mine.address}. One of them is of a "
@@ -166,10 +180,36 @@ class Membership:
         # The store was put back to before this run, and lacks nothing else.
         await self._meta.cas(key, codec.encode(replace(self._me, draining=stored.draining)), item.revision)
 
+    def _knows(self, peer: Origin) -> bool:
+        is_admitted = peer in (self.origin, self._admitted.get(peer.node))
+        return is_admitted or _is_run_of(self._directory.known(peer.node), peer)
+
+    async def _tell_run(self, request: AskRun) -> bool:
+        return self._knows(request.peer)
+
+    async def _is_vouched_for(self, peer: Origin) -> bool:
+        """By a node that this one has admitted, and that therefore has the same store.
+
+        A run that nobody has seen there may be a copy's. It can't be a voter either, so refusing it costs no quorum.
+        """
+
+        async def ask(network: "Network", node: str) -> bool:
+            with contextlib.suppress(KestrelError):
+                return await network.call(node, AskRun(peer), bool, _PEERS_WAIT_S)
+            return False
+
+        if self._network is None:
+            return False
+        others = [
+            name for name, each in self._admitted.items() if each.level >= 8 and name not in (peer.node, self._me.name)
+        ]
+        asked = random.sample(others, min(len(others), _PEERS_ASKED))
+        return any(await asyncio.gather(*(ask(self._network, node) for node in asked)))
+
     async def _is_recorded(self, peer: Origin) -> bool | None:
         """None if that can't be found out."""
         directory = self._directory
-        if peer in (self.origin, self._admitted.get(peer.node)) or _is_run_of(directory.known(peer.node), peer):
+        if self._knows(peer):
             return True
         if peer in self._strangers and time.monotonic() < self._strangers[peer] + _ASK_AGAIN_S:
             return False

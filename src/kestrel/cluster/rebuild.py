@@ -1,6 +1,7 @@
 """Decides what a rebuilt metadata store holds, from what the nodes' disks show. Pure."""
 
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -73,16 +74,20 @@ def newest(sources: Iterable[Mapping[str, Version]]) -> dict[str, Version]:
     return merged
 
 
-def rebuild(versions: Mapping[str, Version], terms: Terms) -> Rebuilt:
+def rebuild(versions: Mapping[str, Version], terms: Terms, entered: Sequence[Route] = ()) -> Rebuilt:
+    """`entered` has, for each log on each disk, the route under which it entered its term."""
     values = {key: version.value for key, version in versions.items() if version.value}
     values = {key: value for key, value in values.items() if not has_ended(versions, stripe_of(key))}
     routes = [codec.decode(value, Route, key) for key, value in values.items() if key.startswith(ROUTES)]
     absent, reached = {}, {}
-    for known in routes:
-        number = known.partition
+    by_log = defaultdict[int, list[Route]](list)
+    for each in entered:
+        by_log[each.partition].append(each)
+    for stored in routes:
+        known, number = _most_followed(stored, by_log[stored.partition]), stored.partition
         held = {node: logs[number] for node, logs in terms.items() if logs.get(number)}
         route, lacking = _route(known, held, terms)
-        route = replace(route, change=known.change + _SKIPPED_CHANGES)
+        route = replace(route, change=max(known.change, stored.change) + _SKIPPED_CHANGES)
         values[f"{ROUTES}{number}"], reached[number] = codec.encode(route), route.term
         key = f"{PLANS}{number}"
         plan = codec.decode(values[key], Plan, key) if key in values else Plan(number, route.nodes)
@@ -112,6 +117,15 @@ def missed(
     # Orders build on each other. Revocations don't.
     revoked = {key: each for key, each in newer.items() if REVOKED in key}
     return revoked, sorted(newer.keys() - revoked.keys())
+
+
+def _most_followed(stored: Route, entered: Sequence[Route]) -> Route:
+    """Of two terms with one number, only one that two logs have entered can have committed anything."""
+
+    def followers(route: Route) -> int:
+        return sum(each.term == route.term and not each.is_twin_of(route) for each in entered)
+
+    return max([stored, *filter(stored.is_twin_of, entered)], key=followers)
 
 
 def _route(known: Route, held: Mapping[str, int], offered: Terms) -> tuple[Route, list[str]]:

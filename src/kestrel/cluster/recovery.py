@@ -11,6 +11,7 @@ import random
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -37,6 +38,7 @@ _TURN = _STAGE + "turn"
 _BEGUN = _STAGE + "begun"
 _VERSIONS = _STAGE + "versions/"
 _OFFERS = _STAGE + "nodes/"
+_ENTERED = _STAGE + "entered/"
 _LOOK_EVERY_S = 1.0
 _EXPLAIN_EVERY_S = 15.0
 STRAGGLERS_S = 30.0
@@ -70,8 +72,7 @@ def read_disk(folder: Path) -> Disk | None:
     if (owner := identity.read_folder(folder)) is None:
         return None
     with contextlib.closing(Wal(folder / "log", lambda: None)) as wal:
-        routes = [route for partition in wal.partitions() if (route := wal.log(partition).head.route)]
-        return Disk(owner.node, owner.cluster, Mirror.read(folder), _terms(wal), routes)
+        return Disk(owner.node, owner.cluster, Mirror.read(folder), _terms(wal), _entered(wal))
 
 
 async def require_current(store: MetaStore, folder: Path) -> Mirror:
@@ -99,7 +100,7 @@ async def require_current(store: MetaStore, folder: Path) -> Mirror:
 
 def require_known_terms(routes: Mapping[int, Route], wal: Wal, ended: Callable[[int], bool]) -> None:
     """For a disk without a mirror, or whose log got ahead of it. The routes must have been read after the last run."""
-    if shortfall := _unknown_term(routes, _terms(wal), ended):
+    if shortfall := _unknown_term(routes, _terms(wal), _entered(wal), ended):
         raise Conflict(advice(shortfall))
 
 
@@ -107,7 +108,16 @@ def _terms(wal: Wal) -> dict[int, int]:
     return {partition: wal.log(partition).term for partition in wal.partitions()}
 
 
-def _unknown_term(routes: Mapping[int, Route], terms: Mapping[int, int], ended: Callable[[int], bool]) -> str:
+def _entered(wal: Wal) -> list[Route]:
+    return [route for partition in wal.partitions() if (route := wal.log(partition).route)]
+
+
+def _unknown_term(
+    routes: Mapping[int, Route], terms: Mapping[int, int], entered: Sequence[Route], ended: Callable[[int], bool]
+) -> str:
+    for own in entered:  # A recovery has chosen between twins, so the replica drops a log of the other one.
+        if (stored := routes.get(own.partition)) and stored.is_twin_of(own) and not stored.is_rebuilt:
+            return f"has gone back, and has opened term {own.term} of partition {own.partition} a second time"
     for partition, term in terms.items():
         if term > (routes[partition].term if partition in routes else 0) and not ended(partition):
             return f"is older than the nodes' disks (it lacks term {term} of partition {partition})"
@@ -181,7 +191,9 @@ class Recovery:
         routes = [codec.decode(sound[key].value, Route, key) for key in sound if key.startswith(ROUTES)]
         return any(
             disk.mirror.lacking_in(shared)
-            or _unknown_term({route.partition: route for route in routes}, disk.terms, partial(has_ended, stored))
+            or _unknown_term(
+                {route.partition: route for route in routes}, disk.terms, disk.routes, partial(has_ended, stored)
+            )
             for disk in self._disks
             if not (disk.mirror.items and disk.mirror.is_superseded_by(shared))
         )
@@ -215,7 +227,8 @@ class Recovery:
         if offer := self._offer(versions, staged):
             await self._write(offer)
             return True
-        rebuilt = rebuild(versions, _under(_OFFERS, staged, dict[int, int]))
+        entered = [*chain(*_under(_ENTERED, staged, list[Route]).values())]
+        rebuilt = rebuild(versions, _under(_OFFERS, staged, dict[int, int]), entered)
         if not self._may_finish(rebuilt):
             return False
         await self._finish(rebuilt, shared, staged)
@@ -231,7 +244,8 @@ class Recovery:
             kept = versions_of(shared.items, len(recoveries_in(by_key(shared.items)).terms))
         if self._alone:
             # A refusal should leave the store as it is.
-            self._may_finish(rebuild(newest([mine, kept]), self._own_terms()))
+            entered = [route for disk in self._disks for route in disk.routes]
+            self._may_finish(rebuild(newest([mine, kept]), self._own_terms(), entered))
         values = {OUTDATED: codec.wrap(b"")} | dict.fromkeys(staged.keys() - {_TURN}, b"")
         # Where a damaged or diverged record has a mirrored one's revision, the mirrored one wins.
         values |= {_VERSIONS + key: _encode(each._replace(revision=each.revision - 1)) for key, each in kept.items()}
@@ -254,6 +268,7 @@ class Recovery:
         values = {
             _VERSIONS + key: _encode(each) for key, each in mine.items() if key not in versions or versions[key] < each
         }
+        values |= {_ENTERED + disk.node: _encode(disk.routes) for disk in self._disks}
         values |= {_OFFERS + node: _encode(terms) for node, terms in self._own_terms().items()}
         return {key: value for key, value in values.items() if key not in staged or staged[key].value != value}
 

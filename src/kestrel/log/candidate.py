@@ -252,7 +252,7 @@ class Candidate:
             old = replica.route
             loss = self._loss(not whole) if not whole or rests_on_crashed_runs(old, self._replies) else old.loss
             term = old.term + 1, replica.node, log.last + 1, old.change + 1
-            self._next = Route(old.partition, voters, *term, loss, self.relieved)
+            self._next = Route(old.partition, voters, *term, loss, self.relieved, old.mark if replica.level >= 8 else 0)
             self._enter(Phase.SWAP, now)
             self._ask(now)
 

@@ -48,12 +48,20 @@ COMMITS = "commits"
 """Takes the place of an incarnation in the `Progress` that says how far the machine has seen the log committed."""
 
 
+class NoSuchEntry(ValueError):
+    """A position that should be the end of an entry lies within one."""
+
+
 class Log(Protocol):
     """One replica's copy. Changes show at once, and become durable later, in the order they were made."""
 
     @property
     def term(self) -> int:
         """The records are a prefix of this term's log. 0 on a blank disk."""
+
+    @property
+    def route(self) -> Route | None:
+        """The one under which it entered its term, if that was kept."""
 
     @property
     def base(self) -> int:
@@ -131,7 +139,7 @@ class Log(Protocol):
     def read(self, position: int, max_bytes: int) -> list[Entry]:
         """The entries from the one that starts at `position` (> `base`): at least one if any.
 
-        Raises `Damaged`, or `Unreadable` if the caller should just try again later.
+        Raises `NoSuchEntry`, `Damaged`, or `Unreadable` if the caller should just try again later.
         """
 
     def snapshot(self) -> Snapshot | None: ...

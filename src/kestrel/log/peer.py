@@ -3,7 +3,7 @@
 from collections import deque
 
 from kestrel.errors import Unreadable
-from kestrel.log.entry import Entry, Log, Snapshot
+from kestrel.log.entry import Entry, Log, NoSuchEntry, Snapshot
 from kestrel.log.logtime import Face, Sample
 from kestrel.log.messages import Ack, Fitness
 from kestrel.log.pace import Pace
@@ -53,6 +53,8 @@ class Peer:
         self.face = Face(0)
         self.sent: int | None = None
         """Unknown until the peer has answered."""
+        self._misfit: str | None = None
+        """A run whose log ended within one of this log's entries. It holds other records, so it is ignored."""
         self._goal: tuple[int, float] | None = None
         """The commit that this run is catching up to, and since when."""
         self._rewound = float("-inf")
@@ -60,7 +62,7 @@ class Peer:
         self._unsynced_bytes = 0
 
     def acknowledged(self, ack: Ack, now: float) -> None:
-        if ack.round < self.round:
+        if ack.round < self.round or ack.incarnation == self._misfit:
             return
         if ack.incarnation != self.incarnation:
             self.incarnation, self.synced, self._goal = ack.incarnation, 0, None
@@ -95,7 +97,11 @@ class Peer:
     def next_batch(self, log: Log) -> tuple[Snapshot | None, list[Entry]]:
         if self.sent is None or self.sent >= log.last or self._unsynced_bytes >= WINDOW_BYTES:
             return None, []
-        snapshot, entries = read_after(log, self.sent)
+        try:
+            snapshot, entries = read_after(log, self.sent)
+        except NoSuchEntry:
+            self._misfit, self.incarnation, self.synced, self.sent = self.incarnation, "", 0, None
+            return None, []
         if not (snapshot or entries):
             return None, []
         self.sent = entries[-1].last if entries else log.base

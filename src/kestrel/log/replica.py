@@ -6,14 +6,15 @@ The host feeds it messages, routes and the time, calls `poll`, and carries out `
 A fence needs no disk: only the incarnation named in a voter is ever counted, and a restart ends that incarnation.
 """
 
-import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
 
+from kestrel import levels
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
-from kestrel.log.entry import COMMITS, Log, Progress
+from kestrel.log.entry import COMMITS, Log, NoSuchEntry, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import ClockMonitor
 from kestrel.log.messages import (
@@ -41,12 +42,6 @@ _TERMS = 2**32
 """The note of commits has its term's mark above the term."""
 _VOTED = 2**63
 """Above both, it says whether the machine had a vote in that term."""
-
-
-def _mark_of(route: Route) -> int:
-    """Tells terms of one number apart, by the run that leads. A store that has gone back uses numbers again."""
-    run = next((voter.incarnation for voter in route.voters if voter.node == route.leader), "")
-    return zlib.crc32(before_recovery(run).encode()) >> 1
 
 
 @dataclass(slots=True)
@@ -81,7 +76,7 @@ class Replica:
         """Of the takeover that made it the leader, with when each began."""
         self.fenced = False
         self.diverged = False
-        """It holds the effects of records that a `Loss` left behind. The host must start another run."""
+        """It holds the effects of records that a `Loss` or a twin term left behind. The host must start another run."""
         self.warm = False
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
@@ -94,6 +89,8 @@ class Replica:
         """When it last heard that its leader's commit had moved."""
         self.pacing = Pacing()
         """Fed by the host."""
+        self.level: int = levels.PREVIOUS
+        """Set by the host during a takeover: the cluster's."""
         self.is_planned = False
         """Set by the host during a takeover: this is a stripe that is not known to have opened."""
         self.has_defect = False
@@ -111,6 +108,8 @@ class Replica:
         """As the metadata store last gave it, unless a leader has been heard since."""
         self.lost_commits = False
         """A term began without records that this machine has seen committed, and no operator ordered that."""
+        self.twin: Route | None = None
+        """Another term with its term's number. At most one of them can commit, since they ignore each other."""
         self.outbox: list[tuple[str, Message]] = []
         self.meta_requests: list[MetaRequest] = []
         end = log.held if log.damaged else log.last
@@ -134,7 +133,7 @@ class Replica:
         self._voted_until = (term, noted.synced) if noted.term >= _VOTED else (0, 0)
         """The term and position of the note of commits, if the machine had a vote then."""
         self._commits = Progress(COMMITS, term, noted.synced)
-        if log.term < term == route.term and route.start > 1 and mark not in (0, _mark_of(route)):
+        if log.term < term == route.term and route.start > 1 and mark not in (0, route.mark):
             self._remember_commit(term - 1, noted.synced)  # Another term has been given that number.
         self._adopt()
         if (acknowledged := self._acknowledged_earlier() or 0) > log.last:
@@ -220,7 +219,7 @@ class Replica:
 
     def learn(self, route: Route, now: Now) -> None:
         """Take note of a route that the metadata store has held."""
-        if self._ended or route.change <= self.route.change:
+        if self._ended or route.change <= self.route.change or self._meets_twin(route):
             return
         if min(self._commits.term, route.term) > max(self.route.term, self.log.term):
             # That term's number may now be used again, for other records.
@@ -237,6 +236,7 @@ class Replica:
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
         self._saved, self._leaders_grace_s, self.witness = now.monotonic, None, None
         self._sources.clear()
+        self.twin = None
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
             self.leader = Leader(
@@ -262,12 +262,14 @@ class Replica:
             self.candidate.probed(witness, now)
 
     def receive(self, sender: str, message: Message, now: Now) -> None:
+        if self._meets_twin(message.route):
+            return
         self.learn(message.route, now)
         if message.route.term < self.route.term:
             if not isinstance(message, Moved):
                 self.send(sender, Moved(self.route))
             return
-        if self._ended or self.route.term != self.log.term:
+        if self._ended or self.diverged or self.route.term != self.log.term:
             return
         match message:
             case Append():
@@ -283,8 +285,9 @@ class Replica:
                 self.send(sender, self.fence())
                 self.fill_hole_from(sender)
             case Pull():
-                snapshot, entries = read_after(self.log, message.after)
-                self.send(sender, Append(self.route, message.after, self.commit, NEVER, entries, snapshot, True))
+                with suppress(NoSuchEntry):
+                    snapshot, entries = read_after(self.log, message.after)
+                    self.send(sender, Append(self.route, message.after, self.commit, NEVER, entries, snapshot, True))
             case Handover() if self.log.last <= message.last and self.eligible and not self.candidate:
                 self.candidate = Candidate(self, now, Phase.READ, sender if message.is_slow else "")
 
@@ -340,6 +343,11 @@ class Replica:
             self.log.clear_damage()
             self._found = (self.log.term, self.log.last)
 
+    def _meets_twin(self, route: Route) -> bool:
+        if is_twin := route.is_twin_of(self.route):
+            self.twin = route
+        return is_twin
+
     def _note_progress(self) -> None:
         """Only `poll` acknowledges, or counts this disk towards a commit, and it comes here first."""
         if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
@@ -364,7 +372,7 @@ class Replica:
         self.log.remember(Progress(COMMITS, voted + mark * _TERMS + term, position), keep=run)
 
     def _follow(self, route: Route) -> None:
-        self.route, self._mark = route, _mark_of(route)
+        self.route, self._mark = route, route.mark
         self._voting_run = next(
             (before_recovery(each.incarnation) for each in route.voters if each.node == self.node), ""
         )
@@ -396,6 +404,7 @@ class Replica:
         if loss and log.last and log.term < loss.term:
             beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
             self.diverged = beyond or log.term + 1 < loss.term
+        self.diverged |= bool(log.last and log.route and route.passes_over(log.route))
         was_voting = not self.voting and any(voter.node == self.node and voter.incarnation for voter in route.voters)
         if was_voting and not self._intact():
             # Once it has the new term, an empty or outdated disk would pass for a sound one at the next restart.
@@ -405,7 +414,7 @@ class Replica:
             log.adopt(route.term, max(log.base, shared), route)
             if self.voting:  # Perhaps on an operator's order, which gave up whatever the damage took.
                 self.clear_damage()
-        if route.term == log.term:
+        if route.term == log.term and not self.diverged:
             self.commit = max(self.commit, min(log.last, route.start - 1))
 
     def _append(self, sender: str, message: Append, now: Now) -> None:

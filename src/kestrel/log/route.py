@@ -1,8 +1,13 @@
 """Who holds a partition, and how far its log has come. These records live in the metadata store."""
 
+import zlib
 from operator import attrgetter
+from typing import Annotated
 
 from msgspec import Struct, field
+
+from kestrel import levels
+from kestrel.log.places import before_recovery
 
 COPIES = 3
 _NODE = attrgetter("node")
@@ -64,10 +69,39 @@ class Route(Struct, frozen=True):
     """The latest one. Later terms carry it along, for replicas that return."""
     relieved: str = ""
     """The leader before this term, if that handed over because its machine was slow."""
+    parent: Annotated[int, levels.Since(8)] = 0
+    """The `mark` of the term before."""
 
     @property
     def nodes(self) -> tuple[str, ...]:
         return tuple(map(_NODE, self.voters))
+
+    @property
+    def _leading_run(self) -> str:
+        return next((voter.incarnation for voter in self.voters if voter.node == self.leader), "")
+
+    @property
+    def is_rebuilt(self) -> bool:
+        """By `--recover-metadata`, which names no real run."""
+        return self._leading_run != before_recovery(self._leading_run)
+
+    @property
+    def mark(self) -> int:
+        """Tells terms of one number apart, by the run that leads. 0 if that is not known."""
+        is_guessed = self.is_rebuilt and self.start == 1
+        return 0 if is_guessed else zlib.crc32(before_recovery(self._leading_run).encode()) >> 1
+
+    def is_twin_of(self, other: "Route") -> bool:
+        """Whether they are different terms with one number, as a metadata store that has gone back can open."""
+        return self.term == other.term and self != other and _differ(self.mark, other.mark)
+
+    def passes_over(self, earlier: "Route") -> bool:
+        """Whether this is a twin of that term, or follows one. Then its log doesn't go on from that term's."""
+        return self.is_twin_of(earlier) or (self.term == earlier.term + 1 and _differ(self.parent, earlier.mark))
+
+
+def _differ(mark: int, other: int) -> bool:
+    return mark != other and 0 not in (mark, other)
 
 
 class Witness(Struct, frozen=True):

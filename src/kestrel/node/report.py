@@ -24,6 +24,10 @@ WENT_BACK = (
     "its disks have gone back, and it has lost records that {node} saw committed. "
     "Have ad servers send again what they have, and then restart {node}"
 )
+TWIN = (
+    "{one} and {other} have each opened term {term}, so the metadata store has gone back. No saved event is lost. "
+    "Restart `kestrel up` or each machine with --recover-metadata"
+)
 
 
 def describe(partition: Shard, shortfall: Shortfall, offload: Offload, effort: Effort = IDLE) -> PartitionReport:
@@ -35,6 +39,9 @@ def describe(partition: Shard, shortfall: Shortfall, offload: Offload, effort: E
         alarms.append(partition.defect)
     if replica.lost_commits:
         alarms.append(WENT_BACK.format(node=partition.node.name))
+    if twin := replica.twin:
+        one, other = sorted([replica.route.leader, twin.leader])
+        alarms.append(TWIN.format(one=one, other=other, term=twin.term))
     if partition.intake.misrouted:
         alarms.append(f"it refused {partition.intake.misrouted:,} batches with another log's events. This is a bug")
     if state.differences:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from kestrel.errors import Damaged, Unreadable
-from kestrel.log.entry import Entry, Progress, Snapshot
+from kestrel.log.entry import Entry, NoSuchEntry, Progress, Snapshot
 from kestrel.log.route import Route
 from kestrel.storage import disk
 from kestrel.storage.wal.format import HEADER_BYTES, Head, Segment, Slot
@@ -80,6 +80,10 @@ class PartitionLog:
     @property
     def term(self) -> int:
         return self.head.term
+
+    @property
+    def route(self) -> Route | None:
+        return self.head.route
 
     @property
     def base(self) -> int:
@@ -343,7 +347,7 @@ class PartitionLog:
         """How many entries end at or before `position`, which must be the base or the end of one."""
         index = bisect_right(self._slots, position, key=_position)
         if position != (self._slots[index - 1].last if index else self.base):
-            raise ValueError(f"no entry of partition {self.partition} ({self.base}, {self.last}] ends at {position}")
+            raise NoSuchEntry(f"no entry of partition {self.partition} ({self.base}, {self.last}] ends at {position}")
         return index
 
     def _cut(self, keep: int) -> None:
