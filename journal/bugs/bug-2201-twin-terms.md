@@ -5,6 +5,7 @@
 - **Cause.** A term was known only by its number. One follower was a voter in both routes, and each leader took its positions for its own log's. A recovery, or the next term, then took either log for the other.
 - **Fix.** `Route.mark` names a term by its leader's run, and each place that compared numbers now compares marks too.
   - Replicas ignore a twin's messages and routes, and status names it. So only the term that has a follower commits.
+  - Once it has, the other leader drops its log and follows it, and gateways take its route. Without that, the other leader's gateway answered 503 until the recovery.
   - A node doesn't start if its log has entered the twin of the stored term.
   - A recovery goes on from the twin that most logs have entered. A log of the other one is dropped, and fetched again.
   - From level 8 a route names its parent's mark, so a replica that first hears of the next term drops a twin's log too.

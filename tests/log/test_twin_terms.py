@@ -31,11 +31,13 @@ def two_leaders():
     return replicas
 
 
-def test_only_the_term_that_has_a_follower_commits():
+def test_only_the_term_that_has_a_follower_commits_and_the_other_gives_way():
     replicas = two_leaders()
     talk(replicas, 3)
     assert replicas["a"].commit > 4 and replicas["b"].commit == 3
-    assert [each.twin for each in replicas.values()] == [OF_B, OF_A, OF_B]
+    assert replicas["a"].twin == replicas["c"].twin == OF_B
+    assert [(each.route, each.diverged) for each in replicas.values()] == [(OF_A, False), (OF_A, True), (OF_A, False)]
+    assert OF_A.replaces(OF_B) and replica("b", "b2", replicas["b"].log, OF_A).diverged
 
 
 def test_a_later_change_of_the_twin_is_not_followed():

@@ -120,7 +120,7 @@ def a_recovery_that_opens_a_term_without_sealing():
 
     def bumped(known, held, offered):
         route, absent = route_of(known, held, offered)
-        return replace(route, term=route.term + 1), absent
+        return replace(route, term=route.term + 1, parent=route.mark), absent
 
     return patch.object(rebuild, "_route", bumped)
 

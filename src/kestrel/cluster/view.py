@@ -113,7 +113,7 @@ class ClusterView:
 
     def learn(self, route: Route) -> None:
         """Takes in a route that another node read from the store, unless a newer one is known."""
-        if self._take_route(route):
+        if self._take_route(route, Route.replaces):
             self._notify()
 
     def learn_tenure(self, tenure: CoordinatorTerm) -> None:
@@ -343,7 +343,7 @@ class ClusterView:
         if (stripe := ended.stripe_of(key)) and (not value or self.has_ended(stripe)):
             self._forget(stripe)
         elif key.startswith(ROUTES):
-            self._take_route(codec.decode(value, Route, key))
+            self._take_route(codec.decode(value, Route, key), lambda stored, known: known.change < stored.change)
         elif key.startswith(PLANS):
             plan = codec.decode(value, Plan, key)
             self.plans[plan.partition] = plan
@@ -378,9 +378,9 @@ class ClusterView:
         self.revoked |= new
         return bool(new)
 
-    def _take_route(self, route: Route) -> bool:
+    def _take_route(self, route: Route, replaces: Callable[[Route, Route], bool]) -> bool:
         known = self.routes.get(route.partition)
-        newer = known.change < route.change if known else not self.has_ended(route.partition)
+        newer = replaces(route, known) if known else not self.has_ended(route.partition)
         if newer:
             self.routes[route.partition] = route
         return newer

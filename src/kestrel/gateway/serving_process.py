@@ -64,7 +64,7 @@ class BriefedView:
             self.learn(route)
 
     def learn(self, route: Route) -> None:
-        if route.partition not in self.routes or self.routes[route.partition].change < route.change:
+        if route.partition not in self.routes or route.replaces(self.routes[route.partition]):
             self.routes[route.partition] = route
 
     async def resolve(self, name: str) -> str:

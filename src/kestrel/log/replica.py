@@ -109,7 +109,7 @@ class Replica:
         self.lost_commits = False
         """A term began without records that this machine has seen committed, and no operator ordered that."""
         self.twin: Route | None = None
-        """Another term with its term's number. At most one of them can commit, since they ignore each other."""
+        """Another term with its term's number. At most one of them can commit, since they ignore each other's word."""
         self.outbox: list[tuple[str, Message]] = []
         self.meta_requests: list[MetaRequest] = []
         end = log.held if log.damaged else log.last
@@ -262,7 +262,11 @@ class Replica:
             self.candidate.probed(witness, now)
 
     def receive(self, sender: str, message: Message, now: Now) -> None:
-        if self._meets_twin(message.route):
+        if self._meets_twin(twin := message.route):
+            if isinstance(message, Append) and message.commit >= twin.start and self.commit < self.route.start:
+                # That term has the quorum, so this one has never committed anything, and never will.
+                self._follow(twin)
+                self.leader, self.candidate, self.diverged = None, None, True
             return
         self.learn(message.route, now)
         if message.route.term < self.route.term:
@@ -404,7 +408,7 @@ class Replica:
         if loss and log.last and log.term < loss.term:
             beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
             self.diverged = beyond or log.term + 1 < loss.term
-        self.diverged |= bool(log.last and log.route and route.passes_over(log.route))
+        self.diverged |= bool(log.route and route.passes_over(log.route))
         was_voting = not self.voting and any(voter.node == self.node and voter.incarnation for voter in route.voters)
         if was_voting and not self._intact():
             # Once it has the new term, an empty or outdated disk would pass for a sound one at the next restart.

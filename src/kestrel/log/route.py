@@ -95,6 +95,10 @@ class Route(Struct, frozen=True):
         """Whether they are different terms with one number, as a metadata store that has gone back can open."""
         return self.term == other.term and self != other and _differ(self.mark, other.mark)
 
+    def replaces(self, known: "Route") -> bool:
+        """On a replica's word. Twins have no order, but their replicas come to follow the one that commits."""
+        return known.change < self.change or self.is_twin_of(known)
+
     def passes_over(self, earlier: "Route") -> bool:
         """Whether this is a twin of that term, or follows one. Then its log doesn't go on from that term's."""
         return self.is_twin_of(earlier) or (self.term == earlier.term + 1 and _differ(self.parent, earlier.mark))
