@@ -17,6 +17,7 @@ class Image:
     def __init__(self, term=0, snapshot=None, entries=(), damaged=False, held=None, ended=(), remnant=(), torn=False):
         self.term, self.snapshot, self.entries, self.damaged = term, snapshot, list(entries), damaged
         self.held, self.ended, self.remnant, self.torn = held, ended, remnant, torn
+        self.route = None
         self.marked = self.entries[-1].last if self.entries else 0
         """The last position that `log/synced` covers. A power cut between a commit's two syncs leaves it behind."""
 
@@ -24,7 +25,7 @@ class Image:
         image = Image(
             self.term, self.snapshot, self.entries, self.damaged, self.held, self.ended, self.remnant, self.torn
         )
-        image.marked = self.marked
+        image.marked, image.route = self.marked, self.route
         return image
 
     @property
@@ -48,7 +49,7 @@ class Image:
         self.entries.append(entry)
 
     def adopt(self, term, keep, route=None):
-        end = min(keep, self.last)
+        end, self.route = min(keep, self.last), route
         self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
         self.remnant = [entry for entry in self.remnant if entry.last <= keep]
         assert self.last == end
@@ -131,6 +132,7 @@ class Log:
     held = property(lambda self: self.memory.held)
     ended = property(lambda self: self.memory.ended)
     term = property(lambda self: self.memory.term)
+    route = property(lambda self: self.memory.route)
     base = property(lambda self: self.memory.base)
     last = property(lambda self: self.memory.last)
 
@@ -158,7 +160,7 @@ class Log:
         self.change("append", entry)
 
     def adopt(self, term, keep, route=None):
-        self.change("adopt", term, keep)
+        self.change("adopt", term, keep, route)
 
     def checkpoint(self, snapshot):
         self.change("checkpoint", snapshot)

@@ -28,7 +28,6 @@ from kestrel.changes import endpoint as changes
 from kestrel.cluster import identity
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.leaders import Leaders
-from kestrel.cluster.membership import AskObjection
 from kestrel.cluster.recovery import require_known_terms
 from kestrel.cluster.reports import NodeReport
 from kestrel.cluster.restore import RestoreLock
@@ -117,7 +116,7 @@ class Node:
         self._secrets = SecretKeeper(config, view)
         self.keyring, self.certificates = self._secrets.keyring, certificates
         self.network = Network(config.name, self.keyring, view.resolve, certificates, view.membership)
-        self.network.handle(AskObjection, lambda ask: view.membership.objection(ask.peer))
+        view.membership.install(self.network)
         self.overload, self.efforts, self._free_cores = Overload(), Efforts(), FreeCores()
         self.replication = Replication(self)
         self.partitions, self.homes = self.replication.partitions, self.replication.homes

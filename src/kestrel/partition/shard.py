@@ -280,7 +280,7 @@ class Shard(ABC):
         """
         replica = self.replica
         if replica.diverged:
-            raise Damaged("this replica has applied records that `trust-disks` has left behind")
+            raise Damaged("this replica has applied records that a later term has left behind")
         self._poll_replica(now)
         if not (wholly or replica.leader or replica.candidate or self._serving or self.log.base > self.state.position):
             return False
@@ -351,6 +351,8 @@ class Shard(ABC):
     def _poll_replica(self, now: Now) -> None:
         self._brief()
         self.naming.look(now)
+        if self.replica.candidate:
+            self.replica.level = self.node.view.level
         self.replica.poll(now)
         self.seen_synced = self.log.synced
         self._review_early(now)
