@@ -1,16 +1,20 @@
 """Serves the two pages and their files. They hold no advertiser's data, and need no token."""
 
+import asyncio
 import html
 from functools import cache, partial
 from pathlib import Path
 
+from msgspec import json
 from xxhash import xxh3_64_hexdigest
 
 from kestrel.dashboard.bundle import bundle
 from kestrel.dashboard.gateways import Gateways
+from kestrel.dashboard.zones import offsets_of
 from kestrel.errors import NotFound
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Request, Response
+from kestrel.serving.calendar import zone_named, zone_names
 
 STATIC = Path(__file__).with_name("static")
 _TYPES = {".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml", ".txt": "text/plain"}
@@ -34,10 +38,13 @@ async def _page(gateways: Gateways, name: str, request: Request) -> Response:
 
 
 async def _file(request: Request) -> Response:
-    path = _served().get((request.params["folder"], request.params["name"]))
-    if path is None:
+    folder, name = request.params["folder"], request.params["name"]
+    if path := _served().get((folder, name)):
+        body, content_type = _read(path), f"{_TYPES[path.suffix]}; charset=utf-8"
+    elif folder == "zones" and (zone := name.replace(".", "/")) in zone_names():  # As in zones/Europe.Berlin
+        body, content_type = await asyncio.to_thread(_offsets, zone), "application/json"
+    else:
         raise NotFound(f"the dashboard has no file {request.path[:200]}")
-    body, content_type = _read(path), f"{_TYPES[path.suffix]}; charset=utf-8"
     headers = {"ETag": f'"{xxh3_64_hexdigest(body)}"', "Cache-Control": "no-cache"}
     if headers["ETag"] in request.headers.get("if-none-match", ""):
         return Response(b"", 304, content_type, headers)
@@ -53,3 +60,8 @@ def _served() -> dict[tuple[str, str], Path]:
 @cache
 def _read(path: Path) -> bytes:
     return bundle(path).encode() if path.name == "main.js" else path.read_bytes()
+
+
+@cache
+def _offsets(zone: str) -> bytes:
+    return json.encode(offsets_of(zone_named(zone)))

@@ -45,17 +45,23 @@ export function bytes(number) {
   return `${scaled.toFixed(power && scaled < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
 
-/** Formats RFC 3339 text or epoch milliseconds in a time zone. Throws a RangeError if the browser lacks the zone. */
-export function timesIn(timeZone) {
-  const style = (options, locale) => {
-    const { format } = new Intl.DateTimeFormat(locale, { timeZone, hourCycle: "h23", ...options });
-    return (time) => format(new Date(time));
+/**
+ * Formats RFC 3339 text or epoch milliseconds in a time zone. Its `offsets` are `[from, milliseconds]`, oldest first.
+ * They come from the cluster, because the browser's own rules may not be those by which invoices are cut.
+ */
+export function timesIn(zone, offsets = [[0, 0]]) {
+  const wall = (time) => {
+    const ms = new Date(time).getTime();
+    return ms + (offsets.findLast(([from]) => from <= ms) ?? offsets[0])[1];
+  };
+  const style = (options) => {
+    const { format } = new Intl.DateTimeFormat(undefined, { timeZone: "UTC", hourCycle: "h23", ...options });
+    return (time) => format(wall(time));
   };
   const clock = { hour: "2-digit", minute: "2-digit" };
   const date = { month: "short", day: "numeric" };
-  const sortable = style({ dateStyle: "short", timeStyle: "medium" }, "sv-SE");
   return {
-    zone: timeZone,
+    zone,
     second: style({ ...clock, second: "2-digit" }),
     minute: style(clock),
     day: style(date),
@@ -63,6 +69,6 @@ export function timesIn(timeZone) {
     dayAndMinute: style({ ...date, ...clock }),
     full: style({ year: "numeric", ...date, ...clock }),
     /** What the zone's clocks show, as if it were UTC. */
-    wall: (time) => Date.parse(`${sortable(time).replace(" ", "T")}Z`),
+    wall,
   };
 }
