@@ -82,6 +82,7 @@ export class Account {
     const rates = history.findLast(({ from }) => !from || from <= answer.next_minute)?.rates ?? null;
     const known = JSON.stringify([rates, history, this.hasBudgets]);
     if (known === this.#known) return false;
+    if (history.length) await this.#takeZone((rates ?? history[0].rates).tz);
     this.#known = known;
     this.rates = rates;
     this.#history = history.map(({ from, rates, minor_unit: digits }) => ({
@@ -90,13 +91,13 @@ export class Account {
       digits,
       own: new Map(Object.entries(rates.campaigns)),
     }));
-    if (!history.length) return false;
-    try {
-      Object.assign(this.times, timesIn((rates ?? history[0].rates).tz));
-    } catch {
-      // This browser doesn't know the zone. The page names the one that it uses.
-    }
-    return true;
+    return history.length > 0;
+  }
+
+  async #takeZone(zone) {
+    if (zone === this.times.zone) return;
+    const offsets = await this.api.get(`/static/zones/${encodeURIComponent(zone.replaceAll("/", "."))}`);
+    Object.assign(this.times, timesIn(zone, offsets));
   }
 
   /** How many decimals invoices have in it. The browser may know another number. */
