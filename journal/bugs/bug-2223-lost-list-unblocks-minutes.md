@@ -23,7 +23,3 @@ After such a loss, a recount that lacks its list waits for the bucket, and later
 ## Test
 
 `tests/backup/test_later_orders.py`
-
-## What remains
-
-An invoice that is issued before the recount ends has the earlier rules. The next one adjusts it.

@@ -112,11 +112,18 @@ async def test_a_replay_whose_order_a_cut_has_emptied_is_applied_or_named(site, 
     assert (await acts.invoice(new, LONG_AGO))["total"] == ("100.00" if archive else "1000.00")
 
 
+@pytest.mark.parametrize("moves", [False, True])
 @simulated
-async def test_the_journal_lets_an_expired_order_go_after_a_week(site):
+async def test_the_journal_lets_an_expired_order_go_after_a_week(site, moves):
+    """So does the journal in a former bucket: bug 2230."""
     old = await with_history(site, archive=True)
     for publisher in "private", "other", "another":
         await acts.block(old, [publisher])
+    if moves:
+        site.objects.contents[key := f"{old.config.archive}/{old.id}/orders/lists/unnamed"] = b"private"
+        site.objects.written[key] = 0
+        old.crash_all()
+        old.config.archive, old.config.moved_from = "s3://another", old.config.archive
     await acts.stand_still(old, DAY_MS)
     await acts.set_retention(old, 2 * MINUTE_MS)
     await until(lambda: orders.known(old.node.view, 2).expired)
@@ -124,6 +131,7 @@ async def test_the_journal_lets_an_expired_order_go_after_a_week(site):
     for is_kept in True, False:
         await acts.stand_still(old, 4 * DAY_MS)
         assert await old.ask(AskJournalLag(0, 0.0)) == []
+        await asyncio.sleep(1)
         assert any(b"private" in each for each in site.objects.contents.values()) == is_kept
 
 
@@ -346,3 +354,13 @@ async def test_a_period_within_retention_stays_as_billed_until_its_events_are_ba
     assert (await acts.invoice(cluster, LATELY))["total"] == "10.00"
     await acts.send(cluster, clicks("farm", 903, LONG_AGO[0], "farm"))
     assert (await acts.invoice(cluster, (days_ago(9), days_ago(8))))["total"] == "3.00"
+
+
+@simulated
+async def test_after_lost_disks_no_invoice_is_issued_before_the_replays_are_repeated(site):
+    """Bug 2341. Without a bucket, nothing holds the invoices."""
+    left = acts.snapshot(cluster := await with_history(site))
+    for publisher in "other", "another", "farm":
+        await acts.block(cluster, [publisher], LONG_AGO[0])
+    await acts.lose_disks(cluster, left=left)
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "100.00"

@@ -124,6 +124,7 @@ def test_a_loss_stops_what_is_under_way_until_the_journal_is_read(what, moment, 
             await office.ask(what)
         assert office.books() == office.books_at_the_loss
         await holds.note_journal_read(office.home.node.view, office.number, LOST_UNTIL)
+        await holds.note_epochs_repeated(office.home.node.view, office.number, LOST_UNTIL)
         await office.ask(what)
         assert office.books() != office.books_at_the_loss
 

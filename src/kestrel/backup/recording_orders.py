@@ -77,9 +77,11 @@ class OrderRecorder(Recorder):
         async for keys in in_slices([*new], orders.AT_ONCE):
             await for_each(keys, lambda key: self._write(partition, own, key, new[key]), REQUESTS_AT_ONCE)
         # After the documents, so that a list which can't be read keeps no revocation out of the journal.
-        if any(key.startswith(orders.PREFIX) for key in new):
+        if has_epochs := any(key.startswith(orders.PREFIX) for key in new):
             await self._record_lists(node, partition, own)
         self._seen, self._retired = items, retired
+        if has_epochs and node.config.moved_from:
+            await self._expire_former(node, partition)
         return False
 
     async def _write(self, partition: Home, own: Journal, key: str, value: bytes) -> None:
@@ -115,6 +117,23 @@ class OrderRecorder(Recorder):
         # Lists hold addresses, so they go with the last document that names them.
         await own.bucket.delete(unnamed := sorted(self._lists - named.keys()))
         self._lists.difference_update(unnamed)
+
+    async def _expire_former(self, node: Host, partition: Home) -> None:
+        """The journal under --moved-from keeps no order or list for longer than the present one."""
+        if (ownership := node.files.replicators[partition.number].ownerships[1]).is_refused:
+            return
+        await ownership.review()
+        former = Journal(node.config.moved_from, node.view.cluster.id)
+        named = {journal.list_object(each).name for lists in self._named.values() for each in lists}
+        await former.bucket.delete(sorted(await former.lists() - named))
+        async for names in in_slices([*await former.documents()], orders.AT_ONCE):
+            await former.bucket.delete([name for name in names if self._is_only_a_stub(node, journal.key_in(name))])
+
+    def _is_only_a_stub(self, node: Host, key: str) -> bool:
+        if not key.startswith(orders.PREFIX) or len(self._documents.get(key, ())) != 1:
+            return False
+        order = orders.known(node.view, int(key.removeprefix(orders.PREFIX)))
+        return order is not None and order.expired
 
     async def _write_list(self, node: Host, partition: Home, own: Journal, stored: StoredList) -> None:
         if not partition.timeline.holds([stored.name]):

@@ -385,9 +385,12 @@ class Clerk:
     async def _require_unheld(self, partition: Home, *, for_invoice: bool) -> None:
         """A hold stops only invoices, since the operator repeats lost rates and credits before releasing it."""
         require = holds.require_none if for_invoice else holds.require_journal_read
-        checked = None
-        while checked != (lost_until := partition.lost_until if self._node.config.archive else 0):
-            await require(self._node.view, partition.number, checked := lost_until)
+        view, checked = self._node.view, None
+        while checked != partition.lost_until:
+            checked = partition.lost_until
+            await require(view, partition.number, checked if self._node.config.archive else 0)
+            if for_invoice:
+                await holds.require_epochs_repeated(view, partition.number, checked)
 
     async def _require_records(self, partition: Home, advertiser: str, invoice: str) -> None:
         """Events that were sent again have other positions, so a recount up to the invoice's would miss them."""

@@ -17,8 +17,8 @@ from kestrel.meta import codec
 KEY = "holds"
 RELEASE = "Once the senders have caught up, and all orders, rates and credits are back, run `kestrel cluster confirm`"
 _REMEMBERED = 4096
-_JOURNAL_READ = "journal-read/"
-"""For each partition, the `lost_until` of the last loss after which it has read its journal."""
+_JOURNAL_READ, _EPOCHS_REPEATED = "journal-read/", "epochs-repeated/"
+"""For each partition, the `lost_until` of the last loss after which it has done that."""
 
 
 class Hold(Struct, frozen=True):
@@ -93,13 +93,39 @@ async def may_expire(view: ClusterView, partition: int, lost_until: int, has_jou
 
 async def has_read_journal(view: ClusterView, partition: int, lost_until: int) -> bool:
     """Whether the partition has taken back from its bucket what its last accepted loss took from its books."""
-    key, done = f"{_JOURNAL_READ}{partition}", b"%d" % lost_until
-    return not lost_until or view.documents.get(key) == done or (await view.read(key))[0] == done
+    return await _is_done(view, f"{_JOURNAL_READ}{partition}", lost_until)
 
 
 async def note_journal_read(view: ClusterView, partition: int, lost_until: int) -> None:
     """So that later leaders need no bucket to change the books."""
-    _, revision = await view.read(key := f"{_JOURNAL_READ}{partition}")
+    await _note_done(view, f"{_JOURNAL_READ}{partition}", lost_until)
+
+
+def is_repeating_epochs(view: ClusterView, partition: int, lost_until: int) -> bool:
+    """Whether the partition may still lack epochs that it had before its last accepted loss, as this node has heard."""
+    return bool(lost_until) and view.documents.get(f"{_EPOCHS_REPEATED}{partition}") != b"%d" % lost_until
+
+
+async def note_epochs_repeated(view: ClusterView, partition: int, lost_until: int) -> None:
+    await _note_done(view, f"{_EPOCHS_REPEATED}{partition}", lost_until)
+
+
+async def require_epochs_repeated(view: ClusterView, partition: int, lost_until: int) -> None:
+    """An invoice would otherwise bill what they block."""
+    if not await _is_done(view, f"{_EPOCHS_REPEATED}{partition}", lost_until):
+        raise Unavailable(
+            f"partition {partition} has yet to repeat the epochs that it lost; try again, "
+            "and see `kestrel replay list` if this lasts"
+        )
+
+
+async def _is_done(view: ClusterView, key: str, lost_until: int) -> bool:
+    done = b"%d" % lost_until
+    return not lost_until or view.documents.get(key) == done or (await view.read(key))[0] == done
+
+
+async def _note_done(view: ClusterView, key: str, lost_until: int) -> None:
+    _, revision = await view.read(key)
     await view.write(key, b"%d" % lost_until, revision)
 
 

@@ -123,6 +123,8 @@ class ReplayFollower:
         self._passed = self._caught_up = 1
 
     async def follow(self, node: Host, partition: Home) -> bool:
+        if holds.is_repeating_epochs(node.view, partition.number, partition.lost_until):
+            await _note_if_repeated(node, partition)
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
         if partition.timeline.has_first_floor and changes.newest(node.view.documents):
@@ -166,6 +168,23 @@ class ReplayFollower:
             if number % orders.AT_ONCE == 0:
                 await asyncio.sleep(0)
         return None
+
+
+async def _note_if_repeated(node: Host, partition: Home) -> None:
+    """Lets invoices be issued again. A paused replay doesn't hold them up, as it didn't before the loss."""
+    lost_until, timeline = partition.lost_until, partition.timeline
+    for count, order in enumerate(orders.after(node.view, 1), 1):
+        if count % orders.AT_ONCE == 0:
+            await asyncio.sleep(0)
+        if not order.activated or order.paused or order.abandoned:
+            continue
+        if not timeline.has_finished(order.epoch.number, order.replay_from is not None):
+            return
+        if first_missed(partition, order) is not None:
+            await _regain_lists(node, partition, order)
+            if missed_since(partition, order) is not None:
+                return
+    await holds.note_epochs_repeated(node.view, partition.number, lost_until)
 
 
 async def _regain_lists(node: Host, partition: Home, order: Order) -> None:

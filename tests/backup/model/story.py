@@ -36,7 +36,7 @@ class Story:
         self.invoices = {}
         """By id, all that were sent to advertisers and not withdrawn."""
         self.counted = {}
-        """By advertiser and period, how many events there were when an invoice last charged it."""
+        """By invoice, how many events there were in each period that it charged."""
         self.retention_ms, self.budget = RETENTION_MS, self.draw.choice([None, None, 30, 100])
         self.seen = Counter()
 
@@ -90,7 +90,7 @@ class Story:
         await self._set_price(*self.prices[-1])
 
     async def _set_price(self, advertiser, start, cpc):
-        start = max(start, self.cluster.timeline.counts_floor)
+        start = max(start, self._expired_until()) if self.seen["lost disks"] else start
         await acts.set_rates(self.cluster, cpc, start, advertiser, **self._budgets(advertiser))
 
     async def block(self):
@@ -129,8 +129,8 @@ class Story:
             return await self.invoice(advertiser, (first, period[1])) if first < period[1] else None
         if issued["id"] not in self.invoices:
             self.invoices[issued["id"]] = issued
-            for each in {period, *map(period_of, issued["adjustments"])}:
-                self.counted[advertiser, each] = len(self._events_in(advertiser, each))
+            charged = {period, *map(period_of, issued["adjustments"])}
+            self.counted[issued["id"]] = {each: len(self._events_in(advertiser, each)) for each in charged}
             for each in issued["adjustments"]:
                 await self._check_evidence(issued, each)
 
@@ -209,7 +209,7 @@ class Story:
     async def _repeat_rates(self, saved, is_restore):
         for advertiser in () if is_restore else ADVERTISERS:
             await acts.set_rates(self.cluster, 1, advertiser=advertiser, **self._budgets(advertiser))
-        for price in self.prices[len(saved["prices"]) :]:
+        for price in sorted(self.prices[len(saved["prices"]) :], key=lambda each: each[1]):  # Expired dates coincide.
             await self._set_price(*price)
         for name in self.credits:
             await self._credit(name)
@@ -254,7 +254,9 @@ class Story:
 
     async def check(self):
         for advertiser in ADVERTISERS:
-            before, counted = self._billed(advertiser), self.counted.copy()
+            before, counted, is_whole = self._billed(advertiser), {}, True
+            for name in (name for name, each in self.invoices.items() if each["advertiser"] == advertiser):
+                counted |= self.counted[name]
             for period in *PERIODS, LAST:
                 await self.invoice(advertiser, period)
             own = [each for each in self.invoices.values() if each["advertiser"] == advertiser]
@@ -262,8 +264,8 @@ class Story:
             billed = self._billed(advertiser)
             for period, amount in billed.items():
                 due, is_expiring = {self._cost(advertiser, period)}, period[0] < self._expired_until()
-                if period in before and len(self._events_in(advertiser, period)) < counted[advertiser, period]:
-                    due = {before[period]}
+                if period in before and len(self._events_in(advertiser, period)) < counted[period]:
+                    due, is_whole = {before[period]}, False
                     self.seen["periods that stay as billed"] += 1
                 elif period in before and is_expiring and self.seen["lost disks"]:
                     due.add(before[period])  # Nothing says that its expired minutes had no events.
@@ -272,7 +274,9 @@ class Story:
             if advertiser == "acme":
                 assert total == lines - 2 * len(self.credits), "a credit is missing, or given twice"
             else:
-                assert total == min(lines, self.budget or END_OF_TIME), f"{total} is billed for lines of {lines}"
+                most = min(lines, self.budget or END_OF_TIME)
+                # A period that stays as it was billed keeps its overdelivery, although what used the budget is lost.
+                assert total == most or (total < most and not is_whole), f"{total} is billed for lines of {lines}"
 
     def _expired_until(self):
         """A partition that begins again doesn't take back what the cluster had deleted before."""
