@@ -284,3 +284,16 @@ def test_a_pause_before_the_header_loses_no_row(read, monkeypatch, start):
     whole = Text.read
     monkeypatch.setattr(Text, "read", lambda text, size=0: whole(text, 1))
     assert read(start + CLEAN, "--format=csv").events == EVENTS
+
+
+@pytest.mark.parametrize("sizes", [(2, 2, 2), (1, 500), (500, 1)])
+def test_joined_archives_and_parquet_files_are_refused(read, sizes):
+    def parquet(size):
+        table = pa.Table.from_pylist([EVENTS[1] | {"id": str(number)} for number in range(size)])
+        pq.write_table(table, stream := io.BytesIO(), write_page_index=True)
+        return stream.getvalue()
+
+    for files in [*map(parquet, sizes)], [zipped(CLEAN)] * len(sizes):
+        result = read(b"".join(files))
+        assert (result.status, result.events) == (1, []) and "were joined" in result.message
+        assert read(files[-1]).events

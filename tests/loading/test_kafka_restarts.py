@@ -5,11 +5,13 @@ import json
 
 import pytest
 
+from kestrel.client import AsyncClient
 from kestrel.errors import Invalid
 from kestrel.loading import relay
 from kestrel.loading.deferring import DeferredEvents
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.wanted import Gate
+from tests.client.fake_gateway import FakeGateway
 from tests.cluster import event
 from tests.loading.test_kafka import brokers  # noqa: F401
 from tests.loading.test_kafka_losses import relaying, until
@@ -50,10 +52,16 @@ def test_a_key_that_is_declared_rare_is_not_waited_for(read):
     assert len(read(*flags, "--optional=Order.Total", name="a.ndjson").events) == 1
 
 
-async def test_retries_wait_on_disk_also_if_the_file_of_rejects_is_a_link(brokers, tmp_path):
+async def test_only_the_same_group_resumes_retries_also_behind_a_link(tmp_path):
+    async def written(group, *events, verdict="saved"):
+        async with FakeGateway(lambda *_: verdict) as gateway, AsyncClient(gateway.url, "token") as client:
+            deferred = DeferredEvents(client.transport, tmp_path / "rejects", group)
+            deferred.resume()
+            deferred.add([json.dumps(event(each)).encode() for each in events])
+            assert await deferred.sync()
+            await deferred.close()
+        return gateway.written
+
     (tmp_path / "rejects").symlink_to(tmp_path / "elsewhere")
-    async with relaying(brokers, tmp_path) as run:
-        deferred = DeferredEvents(run.relay._transport, tmp_path / "rejects")
-        deferred.add([json.dumps(event("e")).encode()])
-        await deferred.close()
-    assert (tmp_path / "rejects.retry" / "0").is_dir()
+    assert await written("live", "e", verdict="refused") == await written("test") == []
+    assert await written("live") == ["e"]

@@ -106,7 +106,7 @@ async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: 
             while not relaying.done():
                 await asyncio.wait([relaying], timeout=max(1, every_s))
                 await _report(topic, relay, args.json)
-    if rejects.count:
+    if rejects.count or relay.totals.differing:
         note(f"{rejects.path} has each rejected message, with its partition, offset and reason.")
 
 
@@ -140,5 +140,7 @@ async def _report(topic: "Topic", relay: "Relay", as_json: bool) -> None:
         lost = f"{totals.skipped:,} SKIPPED, as Kafka had deleted them" if totals.skipped else ""
         counts += f", {totals.retried:,} accepted on a retry" if totals.retried else ""
         counts += f", {totals.rewound:,} offsets read again after a loss" if totals.rewound else ""
+        counts += f", {totals.differing:,} NOT COUNTED, as other events have their ids" if totals.differing else ""
+        counts += f", {totals.uncompared:,} not checked for reused ids" if totals.uncompared else ""
         say("; ".join(filter(None, (counts, lost, behind, waiting))))
     sys.stdout.flush()

@@ -61,7 +61,7 @@ def _members_of(line: str) -> dict[str, msgspec.Raw]:
     return _members(without_half_pairs(line.lstrip("\ufeff")))
 
 
-def _of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
+def of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
     """The events that would be valid if the cluster had their types, in groups, with their indexes."""
     columns, indexes, reasons = events.decoded()
     yield columns, indexes
@@ -78,7 +78,7 @@ def _of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
 def damaged(events: Events, mapping: Mapping) -> dict[int, str]:
     """By index, why the mapped events of any format have a name that is not what its sender wrote."""
     is_like_api, reasons = mapping.reads == "json" and mapping.is_identity, dict[int, str]()
-    for columns, indexes in () if mapping.verbatim else _of_any_type(events):
+    for columns, indexes in () if mapping.verbatim else of_any_type(events):
         faults = Faults()
         for name in (name for name in COMPARED if name not in mapping.constants):
             if (text := columns.text(name).to_arrow()).null_count < len(text):
@@ -99,7 +99,7 @@ def _cleaned(events: Events, spelling: Spelling) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
     changes: dict[int, dict[str, str | None]] = {}
     reasons: dict[int, str] = {}
-    for columns, indexes in _of_any_type(events):
+    for columns, indexes in of_any_type(events):
         faults = Faults()
         for name in (name for name in FIELDS if name not in ("type", "time")):
             sent = columns.text(name).to_arrow()

@@ -99,7 +99,7 @@ class Topic:
     def __init__(self, name: str, settings: dict[str, str]) -> None:
         if (library := libversion())[1] < OLDEST_LIBRARY:
             raise Invalid(f"librdkafka {library[0]} skips messages after a pause; run `pip install -U confluent-kafka`")
-        self._name = name
+        self._name, self.group = name, settings["group.id"]
         self.trouble = ""
         """The last thing that went wrong with the brokers, until they answer again."""
         self.unreadable: Invalid | None = None

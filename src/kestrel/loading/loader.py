@@ -25,6 +25,7 @@ from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Reject
 from kestrel.loading.screening import Screen
 from kestrel.loading.source import Source, check_start, read_next
+from kestrel.sources.wire import Verdict
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -80,7 +81,7 @@ class Loader:
         """Call this first. It says which rows are duplicates, and what the cluster counts."""
         self._duplicates.set_window((await self._get("/v1/dedup-window"))["milliseconds"])
         with suppress(Conflict, NotFound):  # The upgrade to level 7 is not finished.
-            self.screen.partitions = (await self._get("/v1/imports"))["partitions"]
+            await self.screen.learn_partitions()
         await self._learn_fields(sources)
         self._duplicates.summed = sources[0].mapping.summed
 
@@ -125,7 +126,12 @@ class Loader:
         if not self.screen.partitions:
             self._duplicates.judge_by_order(self.rejects)
         elif sent := self._duplicates.take():
-            self._duplicates.judge(sent, self.rejects, *await self.screen.verdicts(sent, self._duplicates.summed))
+            found = await self.screen.verdicts(sent.keys, sent.advertisers, self._duplicates.summed, earlier=True)
+            is_new = found == Verdict.NEW
+            found[is_new] = await self.screen.verdicts(
+                sent.keys[is_new], sent.advertisers.filter(is_new), self._duplicates.summed
+            )
+            self._duplicates.judge(sent, self.rejects, found, ~is_new)
         self._compared_files = self._next[0]
 
     async def _follow_receipts(self) -> None:

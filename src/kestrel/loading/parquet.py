@@ -1,5 +1,6 @@
 """Parquet. A row's number stands in for its line."""
 
+import mmap
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import BinaryIO
@@ -23,6 +24,12 @@ class Parquet:
     def __init__(self, file: BinaryIO, replace_bad_bytes: bool) -> None:
         self._file = pq.ParquetFile(file, buffer_size=MIB, pre_buffer=False, page_checksum_verification=True)
         self._rows_read, self._replace_bad_bytes = 0, replace_bad_bytes
+        groups = map(self._file.metadata.row_group, range(self._file.num_row_groups))
+        listed = sum(group.column(at).total_compressed_size for group in groups for at in range(group.num_columns))
+        # Only the last footer is read. Files before its own lie within as many bytes as it does not account for.
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            if content.find(b"PAR1PAR1", 0, max(0, len(content) - listed)) >= 0:
+                raise Invalid("several Parquet files were joined, and only one would be read; name each file by itself")
 
     @property
     def fraction_read(self) -> float:

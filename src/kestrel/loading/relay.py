@@ -34,6 +34,7 @@ from kestrel.client.transport import Transport
 from kestrel.client.witness import Witness, read_marks
 from kestrel.errors import Invalid, KestrelError
 from kestrel.limits import EVENTS_IN_BODY, MIB
+from kestrel.loading.collisions import Collisions, Keyed
 from kestrel.loading.deferring import DeferredEvents
 from kestrel.loading.formats import Formats
 from kestrel.loading.kafka import Commit, Partition, Stretch, Topic
@@ -77,6 +78,10 @@ class Totals:
     """Offsets that are read again, since the cluster had lost their events."""
     retried: int = 0
     """Rejected events that the cluster has taken after all."""
+    differing: int = 0
+    """Events that don't count, since another event has their id."""
+    uncompared: int = 0
+    """Events that were not checked for that."""
 
 
 @dataclass(slots=True)
@@ -92,6 +97,7 @@ class _Span:
     has_valid: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
     has_invalid: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
     """For each message of its stretch, whether it has such an event."""
+    keyed: list[Keyed] = field(default_factory=list)
 
 
 class _Origin(NamedTuple):
@@ -189,7 +195,8 @@ class Relay:
         self._changed = asyncio.Condition()
         self._offsets: dict[Partition, Offsets] = {}
         self._committing = asyncio.Lock()
-        self._witness, self._deferring = Witness(transport), DeferredEvents(transport, rejects.path)
+        self._witness, self._deferring = Witness(transport), DeferredEvents(transport, rejects.path, topic.group)
+        self._collisions = Collisions(transport, mapping, rejects)
         self._unreadable: Invalid | None = None
         self._last_rejected: Message | None = None
 
@@ -214,6 +221,7 @@ class Relay:
                 work = [
                     self._keep_committing,
                     self._keep_checking,
+                    self._collisions.keep_comparing,
                     *[self._keep_sending, self._keep_retrying] * self._concurrency,
                 ]
                 helpers = [tasks.create_task(each()) for each in (self._keep_learning, *work)]
@@ -221,7 +229,11 @@ class Relay:
                 await self._until(self._is_idle, LAST_SENDS_S)
                 for task in helpers:
                     task.cancel()
+            await self._commit()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._collisions.compare(), LAST_SENDS_S)
         finally:
+            self._collisions.give_up()
             try:
                 await self._commit()
             finally:
@@ -311,6 +323,9 @@ class Relay:
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
             found += [Reject(first + index, reason, "") for index, reason in stretch.flaws.items()]
+        offsets = np.array([message.offset() for message in messages], np.int64)[events.lines]
+        for span, keyed in zip(spans, self._collisions.keyed(events, offsets, starts), strict=True):
+            span.keyed = keyed
         owners = np.searchsorted(edges, [reject.line for reject in found], "right") - 1
         rejects = []
         for owner, reject in zip(owners.tolist(), found, strict=True):
@@ -443,6 +458,7 @@ class Relay:
         # They are joined, or they would pile up behind one refused event.
         if spans and not span.refused and spans[-1].generation == span.generation:
             spans[-1].following, spans[-1].messages = span.following, spans[-1].messages + span.messages
+            self._collisions.add(str(span.partition), span.keyed)
         else:
             spans.append(span)
         self._advance(span.partition)
@@ -451,6 +467,7 @@ class Relay:
         spans = self._spans.get(partition)
         while spans and not spans[0].refused:
             self.totals.messages += (span := spans.popleft()).messages
+            self._collisions.add(str(partition), span.keyed)
             if offsets := self._offsets_of(span):
                 offsets.durable = span.following
 
@@ -473,6 +490,7 @@ class Relay:
         """A commit erases the evidence that messages were deleted unread, so it waits until that is recorded."""
         async with self._committing:
             self.totals.retried = self._deferring.taken
+            self.totals.differing, self.totals.uncompared = self._collisions.differing, self._collisions.uncompared
             await self._take_earlier_marks()
             due = {key: each for key, each in self._current().items() if each.is_due}
             commits = {key: self._commit_for(each) for key, each in due.items() if each.has_earlier_spans}

@@ -6,19 +6,21 @@ from hashlib import sha256
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Reply, Request
 from kestrel.counting.columns import Columns
 from kestrel.errors import Conflict
-from kestrel.loading.duplicates import Sent
 from kestrel.loading.fingerprints import Hashed, partitions_of
-from kestrel.loading.rows import Events, Integers, Mask
+from kestrel.loading.rows import Events
 from kestrel.loading.source import Source
 from kestrel.names import partition_of
 from kestrel.settings import MINUTE_MS
-from kestrel.sources.wire import KEYS_IN_LOOKUP, LOOKUP_S, Barred, Question, Reading, Verdict, Verdicts
+from kestrel.sources.keys import Keys
+from kestrel.sources.wire import KEYS_IN_LOOKUP, LOOKUP_S, Barred, Question, Reading, Verdicts
 from kestrel.times import format_time
 
 Call = Callable[[Request], Awaitable[Reply]]
@@ -38,6 +40,9 @@ class Screen:
         """0 until the cluster's upgrade to level 7 is finished. Until then it answers only `barred`."""
         self.uncovered: dict[str, int] = {}
         """By the flag that declares a sum or view, the first minute of an event that it does not apply to."""
+
+    async def learn_partitions(self) -> None:
+        self.partitions = (await self.call(Request("GET", "/v1/imports"))).json()["partitions"]
 
     async def learn(self, partitions: Iterable[int]) -> None:
         async def ask(partition: int) -> None:
@@ -101,31 +106,27 @@ class Screen:
             raise Conflict(f"{source.name} was not sent: {error}") from error
         return bool(reply.json()["noted"])
 
-    async def verdicts(self, sent: Sent, summed: dict[str, tuple[str, ...]]) -> tuple[np.ndarray, Mask]:
-        """How each durable row compares with the first logged event of its id, and whether that preceded this run."""
+    async def verdicts(
+        self, keys: Keys, advertisers: pa.DictionaryArray, summed: dict[str, tuple[str, ...]], earlier: bool = False
+    ) -> NDArray[np.uint8]:
+        """How each row compares with the first logged event of its id. With `earlier`, only before this run."""
 
-        async def ask_twice(home: int) -> None:
+        async def ask(home: int) -> None:
             own = await asyncio.to_thread(
-                lambda: (rows := np.flatnonzero(homes == home))[times[rows].argsort(kind="stable")]
+                lambda: (rows := np.flatnonzero(homes == home))[keys["time"][rows].argsort(kind="stable")]
             )
-            await ask(home, own, self._asked[home].position)
-            was_logged[own] = found[own] != Verdict.NEW
-            await ask(home, own[~was_logged[own]], (await self._ask_now(home)).position)
-
-        async def ask(home: int, own: Integers, through: int) -> None:
-            size = KEYS_IN_LOOKUP
+            size, through = KEYS_IN_LOOKUP, (self._asked[home] if earlier else await self._ask_now(home)).position
             while len(some := own[:size]):
-                names = advertisers.take(np.flatnonzero(np.bincount(codes[some]))).to_pylist()
-                question = Question(home, through, names, sent.keys.take(some).tobytes(), summed)
+                named = names.take(np.flatnonzero(np.bincount(codes[some]))).to_pylist()
+                question = Question(home, through, named, keys.take(some).tobytes(), summed)
                 request = Request("POST", "/v1/imports/originals", body=msgspec.json.encode(question), silence=LOOKUP_S)
                 rows = np.frombuffer(msgspec.convert((await self.call(request)).json(), Verdicts).rows, np.uint8)
                 found[some[: len(rows)]] = rows
                 own, size = own[len(rows) :], min(KEYS_IN_LOOKUP, 4 * len(rows))
 
-        advertisers, codes = sent.advertisers.dictionary, sent.advertisers.indices.to_numpy()
-        homes = np.array([partition_of(name, self.partitions) for name in advertisers.to_pylist()])[codes]
-        found, was_logged, times = np.zeros(len(homes), np.uint8), np.zeros(len(homes), np.bool_), sent.keys["time"]
+        names, codes, found = advertisers.dictionary, advertisers.indices.to_numpy(), np.zeros(len(keys), np.uint8)
+        homes = np.array([partition_of(name, self.partitions) for name in names.to_pylist()])[codes]
         async with task_group() as tasks:
             for home in np.flatnonzero(np.bincount(homes)).tolist():
-                tasks.create_task(ask_twice(home))
-        return found, was_logged
+                tasks.create_task(ask(home))
+        return found

@@ -333,6 +333,8 @@ def _only_member(archive: zipfile.ZipFile) -> Any:
     names = [name for name in archive.namelist() if not name.endswith("/") and not name.startswith("__MACOSX/")]
     if "[Content_Types].xml" in names or "mimetype" in names:
         raise Invalid("this is a spreadsheet; save it as CSV, with the id column formatted as text")
+    if min((each.header_offset for each in archive.infolist()), default=0):
+        raise Invalid("several archives were joined, and only the last would be read; name each file by itself")
     if len(names) != 1:
         raise Invalid(f"this archive holds {len(names)} files; unpack it and name them")
     return archive.open(names[0])
