@@ -149,6 +149,9 @@ class Story:
         self.rules: list[tuple[int, tuple[str, ...]]] = [(0, ())]
         self.causes: set[str] = set()
         """All that has changed the advertiser's counts or terms since its last invoice."""
+        self.drafted: list[Period] = []
+        self.has_unbilled_late = False
+        """Late clicks that were invalid leave no adjustment. So they are a cause of the next one, whenever that is."""
         self.filing: records.Filed | None = None
 
     @property
@@ -162,9 +165,14 @@ class Story:
     def is_valid(self, sent: Sent) -> bool:
         return sent.publisher not in next(blocked for start, blocked in self.rules[::-1] if start <= sent.minute)
 
+    @property
+    def oldest(self) -> int:
+        """A minute that is about to expire."""
+        return max(self.timeline.floor, self.now - self.timeline.settings.retention_ms // MINUTE_MS) + 20
+
     def some_minute(self) -> int:
         """Within retention, and often near its end or the present."""
-        oldest = max(self.timeline.floor, self.now - self.timeline.settings.retention_ms // MINUTE_MS) + 20
+        oldest = self.oldest
         anywhere = self.draw.randint(max(oldest, self.now - 5 * DAY_MINUTES), self.now)
         return self.draw.choice((self.now, min(self.now, oldest + self.draw.randrange(6 * HOUR)), *[anywhere] * 3))
 
@@ -181,16 +189,19 @@ class Story:
             self.change_retention: 1,
             self.change_lateness: 0.7,
             self.change_rules: 2,
+            self.move_while_expiring: 1,
         }
         self.draw.choices([*weights], [*weights.values()])[0]()
 
-    def send(self) -> None:
+    def send(self, minute: int | None = None) -> None:
         """Both publishers get as many clicks, so that blocking one in place of the other changes no total."""
         for _ in range(2):
             campaign, count = self.draw.choice(OWNERS[1:]), self.draw.randint(1, 6)
             for publisher in "p1", "p2":
-                self.sent.append(Sent(minute := self.some_minute(), campaign, publisher, count))
-                clicks(self.world, campaign, minute, count, publisher=publisher)
+                self.sent.append(sent := Sent(minute or self.some_minute(), campaign, publisher, count))
+                clicks(self.world, campaign, sent.minute, count, publisher=publisher)
+                is_late = any(start <= sent.minute < end for start, end in self.drafted)
+                self.has_unbilled_late |= is_late and not self.is_valid(sent)
         clicks(self.world, "c1", self.some_minute(), advertiser="a2", publisher="farm")
         self.causes.add("amendment")
         self.world.settle()
@@ -257,6 +268,32 @@ class Story:
         self.client.zone = self.draw.choice(ZONES)
         self.client.edit(tz=self.client.zone)
 
+    def move_while_expiring(self) -> None:
+        """The zone changes between two filings of traffic under a tight budget, and the earlier one is billed first."""
+        first = self.oldest
+        self.edit(first, {("", "total"): self.some_limit("")})
+        for hours in 1, 3:
+            self.send(min(self.now, first + hours * HOUR))
+        for _ in range(2):
+            self.world.now += 2 * HOUR * MINUTE_MS
+            self.world.settle()
+            self.expire()
+            self.move()
+        for start, end in gaps(self.client, self.opened):
+            if start <= first + HOUR < end:
+                self.bill(first + HOUR, first + HOUR + 1)
+
+    def cut_twice(self) -> None:
+        """Then a daily budget begins at the floor. The books lack what expired earlier only if it is the first."""
+        configure(self.world, retention=self.draw.randint(49, 53) * HOUR)
+        for hours in 1, 8:
+            self.send(self.oldest + hours * HOUR)
+        for hours in 2, 4:
+            configure(self.world, retention=self.timeline.settings.retention_ms // MINUTE_MS - hours * HOUR)
+            self.world.settle()
+            self.expire()
+        self.edit(self.oldest, {("", "day"): self.some_limit("")})
+
     def change_retention(self) -> None:
         if self.timeline.settings.lateness_ms < HOUR * MINUTE_MS:
             configure(self.world, retention=self.draw.choice(RETENTIONS))
@@ -281,7 +318,7 @@ class Story:
         preview = [each for each in replay(self.world, start, *blocked) if each.advertiser == "a1"]
         self.rules.append((start, blocked))
         if valid != [*map(self.is_valid, self.sent)]:
-            self.causes.add("epoch")
+            self.causes |= {"epoch", "amendment"} if self.has_unbilled_late else {"epoch"}
         after = Rule(self).by_currency()
         foretold = {each.currency: Fraction(each.billed or each.unrounded) for each in preview}
         changes = {code: after[code] - before[code] for code in {*before, *after}}
@@ -325,6 +362,7 @@ class Story:
             if record is None:
                 return
             rule, known, causes, self.causes = Rule(self), len(self.client.issued), self.causes, set()
+            self.drafted.append((start, end))
             _, rival = self.client.draft((start, end))
             if self.draw.random() < 0.3:
                 self.send()
@@ -375,6 +413,8 @@ def small_steps(monkeypatch: pytest.MonkeyPatch) -> None:
 @pytest.mark.parametrize("seed", range(int(os.environ.get("BUDGET_SEEDS", "6"))))
 def test_invoices_previews_and_states_follow_the_rule(tmp_path: Path, seed: int) -> None:
     story = Story(tmp_path, seed)
-    for _ in range(45):
+    if story.timeline.settings.retention_ms > 3 * DAY_MINUTES * MINUTE_MS:
+        story.cut_twice()
+    for _ in range(40):
         story.act()
     story.finish()
