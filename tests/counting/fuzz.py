@@ -122,7 +122,8 @@ def fuzz_decoding(random: Random) -> None:
         events, rejected = router.add(exactly(body), array=False)
     except Invalid:
         return
-    lines = [line for line in body.removeprefix(b"\xef\xbb\xbf").split(b"\n") if line.strip(b" \t\r")]
+    unmarked = (re.sub(rb"\A(?:[ \t\r]|\xef\xbb\xbf)+", b"", line) for line in body.split(b"\n"))
+    lines = [line for line in unmarked if line]
     assert events == len(lines) == count_lines(exactly(body))
     assert not any(is_plainly_valid(lines[index]) for index, _ in rejected)
     accepted = [line for index, line in enumerate(lines) if index not in dict(rejected)]

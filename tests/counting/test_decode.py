@@ -27,7 +27,15 @@ def decode(body: bytes, array: bool = False):
 
 @pytest.mark.parametrize(
     "body",
-    [b"%s\n%s", b"%s\n%s\n", b"\xef\xbb\xbf%s\r\n%s\r\n", b"\n \t\r\n%s\n\n  %s \n \n", b"\xef\xbb\xbf\n%s\n%s"],
+    [
+        b"%s\n%s",
+        b"%s\n%s\n",
+        b"\xef\xbb\xbf%s\r\n%s\r\n",
+        b"\n \t\r\n%s\n\n  %s \n \n",
+        b"\xef\xbb\xbf\n%s\n%s",
+        b"%s\n\xef\xbb\xbf%s",
+        b"%s\r\n\xef\xbb\xbf\r\n\xef\xbb\xbf%s\n\xef\xbb\xbf",
+    ],
 )
 def test_lines_as_people_save_them(body):
     body %= line(id="1"), line(id="2")

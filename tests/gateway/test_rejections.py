@@ -116,6 +116,7 @@ async def test_old_samples_leave_the_disk_and_a_damaged_file_is_replaced(tmp_pat
     "body, array, events, index",
     [
         (b'\xef\xbb\xbf{"a": 0}\r\n\r\n  {"a": 1}\r\n{"a": 2}', False, 3, 1),
+        (b'{"a": 0}\n\xef\xbb\xbf\n\xef\xbb\xbf{"a": 1}\n{"a": 2}', False, 3, 1),
         (b'\n[\n{"a": 0},\n {"a": 1}]', True, 2, 1),
         (b'{"a": 0}\n{"a": 1}', True, 2, 1),
         (b'{"a": 1}\n', True, 1, 0),

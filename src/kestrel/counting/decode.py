@@ -64,7 +64,7 @@ def _without_mark(body: Body) -> Body:
 
 def count_lines(body: Body) -> int:
     """How many events an NDJSON body has, without decoding them."""
-    return _native.count_lines(_without_mark(body))
+    return _native.count_lines(body)
 
 
 class Chunk(Struct, frozen=True, gc=False):

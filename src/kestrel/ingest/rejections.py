@@ -38,7 +38,7 @@ _PER_TICK = 2 * SENDERS_FOR_A_CAUSE
 """Of each cause, so that a flood of one hides no other."""
 _TICK_S = 2.0
 _LATELY_TICKS = 150
-_LINE = re.compile(rb"\S[^\n]*")
+_LINE = re.compile(rb"(?m)^(?:[^\S\n]|\xef\xbb\xbf)*+([^\n]+)")
 _ARRAY = re.compile(rb"\s*\[")
 _UNKNOWN_TYPE = re.compile(rf'type "(?:{TYPE_NAME.pattern}|[a-z0-9_]*\\u00[3567][\w\\]*(?:\.\.\.)?)" is unknown')
 """The reason quotes the name as it was sent. With escapes, a legal one may be too long to be quoted whole."""
@@ -211,7 +211,7 @@ def text_in_body(body: Body, array: bool, events: int, index: int) -> str:
         except (msgspec.DecodeError, RecursionError, IndexError):
             return ""
     line = next(islice(_LINE.finditer(start), index, None), None)
-    return _shown(start if events == 1 else line[0] if line else b"")
+    return _shown(start if events == 1 else line[1] if line else b"")
 
 
 def text_in_chunks(chunks: list[Chunk], ordinal: int) -> str:

@@ -41,9 +41,13 @@ static bool record(Body *body, Outcome outcome, size_t offset) {
     return buffer_append(&intake->placements, &placement, sizeof placement);
 }
 
-/* Takes the next line that is not blank, from its first token on. */
+/* Takes the next line that is not blank, from its first token on. A byte-order mark may begin any line, since a
+   shipper joins the lines of several files. */
 static bool next_line(Json *rest, Json *line) {
-    if (json_peek(rest) < 0) return false;
+    int first;
+    while ((first = json_peek(rest)) == 0xEF && rest->end - rest->at >= 3 && !memcmp(rest->at, "\xEF\xBB\xBF", 3))
+        rest->at += 3;
+    if (first < 0) return false;
     const uint8_t *newline = memchr(rest->at, '\n', (size_t)(rest->end - rest->at));
     *line = (Json){.at = rest->at, .end = newline ? newline : rest->end, .readable = rest->end};
     rest->at = line->end;
