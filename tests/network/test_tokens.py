@@ -2,6 +2,7 @@
 
 import http.client
 import re
+from collections.abc import Callable
 from contextlib import closing
 from urllib.parse import quote, urlencode, urlsplit
 
@@ -146,3 +147,21 @@ def test_an_agencys_token_without_a_list_reads_nothing(history: History) -> None
         "/v1/counts", history.past | {"advertiser": "a1"}, token=history.cluster.token("agency")
     )
     assert reply.status == 401 and "no list" in reply.json()["detail"]
+
+
+def test_an_agencys_list_is_deleted_once_its_token_has_ended(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster("--partitions", "1")
+
+    def lists(node: int) -> dict[str, list[str]]:
+        return {each["name"]: each["advertisers"] for each in ok(cluster.get("/v1/tokens", node=node))["tokens"]}
+
+    valid = issue(cluster, kind="agency", advertisers=["a1"], name="valid", expires_in="1h")
+    revoked = issue(cluster, kind="agency", advertisers=["a2"], name="revoked")
+    issue(cluster, kind="agency", advertisers=["a3"], name="expired", expires_in="1s")
+    ok(cluster.request("DELETE", f"/v1/tokens/{revoked.split('.')[2]}"))
+    for node in range(3):
+        wait_until(lambda node=node: lists(node) == {"valid": ["a1"], "revoked": [], "expired": []})
+    cluster.restart(0, 1, 2)
+    cluster.wait_healthy()
+    assert ok(cluster.get("/v1/token", token=valid))["advertisers"] == ["a1"]
+    assert cluster.get("/v1/token", token=revoked).status == 401 and "ignoring a record" not in cluster.logs(1000)

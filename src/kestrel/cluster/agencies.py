@@ -6,16 +6,19 @@ from collections.abc import Iterable, Mapping
 from msgspec import Struct
 
 from kestrel import limits
-from kestrel.cluster.issued import STORE_PATIENCE_S
-from kestrel.cluster.records import AGENCIES
+from kestrel.cluster.issued import STORE_PATIENCE_S, Issued
+from kestrel.cluster.records import AGENCIES, TOKENS
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Invalid, Unavailable
-from kestrel.http.tokens import Unauthorized, check_name
+from kestrel.http.tokens import Token, Unauthorized, check_name
 from kestrel.meta import codec
-from kestrel.meta.store import MetaStore
+from kestrel.meta.store import MAX_KEYS_IN_COMMIT, MetaStore
 from kestrel.topics import topic
 
 Clients = tuple[str, ...]
+
+DUTY = "deleting the lists of agencies whose tokens have ended"
+EVERY_S = 2.0
 
 
 class _Record(Struct, frozen=True):
@@ -80,3 +83,32 @@ async def inherit(view: ClusterView, lists: Mapping[str, Clients]) -> None:
     for token_id, clients in lists.items():
         if not known(view, token_id):
             await store(view, token_id, checked(clients))
+
+
+class Sweeper:
+    """One leadership's, in the first partition. A node of level 7 would take a deleted list for a damaged one."""
+
+    def __init__(self) -> None:
+        self._tokens: dict[str, Token | None] = {}
+        """By id. None for a token that a restore brought, which has no record here."""
+
+    async def work(self, view: ClusterView, log_time: int) -> bool:
+        """Log time follows no clock that it doubts, so a wrong clock deletes no list whose token is still valid."""
+        if view.level < 8:
+            return False
+        stored = (key for key, item in view.items.items() if item.value and key.startswith(AGENCIES))
+        ids = [key.removeprefix(AGENCIES) for key in stored]
+        self._tokens = {each: self._tokens[each] for each in ids if each in self._tokens}
+        unread = [each for each in ids if each not in self._tokens]
+        for token_id in unread[:MAX_KEYS_IN_COMMIT]:
+            item = await view.meta.get(TOKENS + token_id)
+            self._tokens[token_id] = item and codec.decode(item.value, Issued, item.key).token
+
+        def has_ended(token_id: str, token: Token | None) -> bool:
+            if token is None:
+                return token_id in view.revoked
+            return token.is_among(view.revoked) or token.has_expired(log_time) or token.secret in view.cluster.retired
+
+        if ended := [AGENCIES + each for each, token in self._tokens.items() if has_ended(each, token)]:
+            await view.commit({}, dict.fromkeys(ended[:MAX_KEYS_IN_COMMIT], b""))
+        return bool(ended or unread)

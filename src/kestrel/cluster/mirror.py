@@ -11,7 +11,7 @@ from msgspec import Struct
 from kestrel.cluster.ended import has_ended, stripe_of
 from kestrel.cluster.identity import read_private, usable_path
 from kestrel.cluster.layouts import LAYOUTS
-from kestrel.cluster.records import CLUSTER, OUTDATED, PLANS, RECOVERIES, REVOKED, ROUTES, SHARED, Recoveries
+from kestrel.cluster.records import AGENCIES, CLUSTER, OUTDATED, PLANS, RECOVERIES, REVOKED, ROUTES, SHARED, Recoveries
 from kestrel.errors import Damaged
 from kestrel.meta import codec
 from kestrel.meta.store import Changes, Item
@@ -49,6 +49,10 @@ def by_key(items: Iterable[Item]) -> dict[str, Item]:
 
 def is_permanent(key: str) -> bool:
     return key.startswith(_NEVER_DELETED) and stripe_of(key) is None
+
+
+def _piles_up(key: str) -> bool:
+    return key.startswith(AGENCIES) or stripe_of(key) is not None
 
 
 def contradicts(seen: Item, stored: Item) -> bool:
@@ -115,8 +119,11 @@ class Mirror:
         return ""
 
     def encode(self) -> bytes:
-        """Deleted stripes are left out, since they would pile up. Their layouts say that they have ended."""
-        kept = [item for item in self.items.values() if item.value or stripe_of(item.key) is None]
+        """Deleted stripes and agencies' lists are left out, since they would pile up.
+
+        A stripe's layout says that it has ended, and a list is of no use once its token has.
+        """
+        kept = [item for item in self.items.values() if item.value or not _piles_up(item.key)]
         return codec.wrap(msgspec.msgpack.encode(_File(kept)))
 
     @classmethod

@@ -119,9 +119,9 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)
         token = tokens.read(text)
         record = Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked, issuer_made=issuer.made)
-        if clients:
-            await agencies.store(view, token.id, clients)
         await register.add(record, issuer)
+        if clients:  # Second, since only the token's record tells when its list may be deleted.
+            await agencies.store(view, token.id, clients)
         answer = {"token": text, **_claims(token, view)} | ({"cut_short": True} if expires != asked else {})
         return json_response(answer, 201)
 

@@ -37,6 +37,10 @@ _NO_GATEWAY = (
 _NEEDS_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 _NEEDS_LOGIN = re.compile("invalid auth token|user name is empty|revision of auth store is old")
 _MOST_NAMESPACES = 1000
+_PAGE_BYTES, _FIRST_PAGE_KEYS, _MOST_PAGE_KEYS = 1 << 20, 256, 8192
+"""etcd limits a read only by its number of keys. So each page's limit follows the size of the one before."""
+_TOO_LARGE = "received message larger than max"
+"""Before 3.4.17, etcd's JSON gateway passes no reply of over 4 MiB."""
 
 
 class _Header(Struct):
@@ -75,9 +79,11 @@ class _Reply(Struct):
 
     header: _Header = field(default_factory=_Header)
     kvs: list[_Pair] = []
+    more: bool = False
     succeeded: bool = False
     responses: list[_Outcome] = []
     events: list[_Event] = []
+    fragment: bool = False
     canceled: bool = False
     token: str = ""
     members: list[_Member] = []
@@ -90,6 +96,10 @@ class _StreamLine(Struct):
 
 class _Refused(Exception):
     """A member answered with an error."""
+
+
+class _TooLarge(Unavailable):
+    """No member would answer otherwise."""
 
 
 _FAILURES = (aiohttp.ClientError, OSError, msgspec.DecodeError, _Refused)
@@ -139,8 +149,22 @@ class EtcdStore(MetaStore):
         return next(iter(self._items(reply.kvs)), None)
 
     async def snapshot(self, prefix: str) -> Changes:
-        reply, _ = await self._request("kv/range", self._range(prefix))
-        return Changes(self._items(reply.kvs), reply.header.revision, complete=True)
+        """In pages, which are all read at the revision of the first."""
+        scan, items, revision, limit = self._range(prefix), list[Item](), 0, _FIRST_PAGE_KEYS
+        while True:
+            try:
+                page, _ = await self._request("kv/range", scan | {"limit": limit, "revision": revision})
+            except _TooLarge:
+                if limit == 1:
+                    raise
+                limit = max(1, limit // 8)
+                continue
+            items += self._items(page.kvs)
+            revision = revision or page.header.revision
+            if not page.more:
+                return Changes(items, revision, complete=True)
+            scan["key"], size = page.kvs[-1].key + b"\0", sum(len(pair.key) + len(pair.value) for pair in page.kvs)
+            limit = max(1, min(limit * _PAGE_BYTES // size, 4 * limit, _MOST_PAGE_KEYS))
 
     async def commit(self, expect: Mapping[str, int], values: Mapping[str, bytes]) -> int:
         reply = await self._transact(expect, values)
@@ -272,11 +296,11 @@ class EtcdStore(MetaStore):
 
     async def _follow(self, member: int, prefix: str, revision: int) -> AsyncGenerator[Changes, None]:
         """Changes after `revision`, and empty ones as signs of life. Ends if they have been compacted away."""
-        request = {"create_request": {**self._range(prefix), "start_revision": revision + 1}}
+        request = {"create_request": {**self._range(prefix), "start_revision": revision + 1, "fragment": True}}
         async with asyncio.timeout(self._timeout_s):
             response = await self._open(self._endpoints[member], "watch", request)
         async with response:
-            unfinished = b""
+            unfinished, pairs = b"", list[_Pair]()
             owed = revision
             while True:
                 try:
@@ -298,7 +322,10 @@ class EtcdStore(MetaStore):
                     if message.result.canceled:
                         return
                     self.problem, self._failed_in_a_row = "", 0
-                    items = self._items([event.kv for event in message.result.events])
+                    pairs += (event.kv for event in message.result.events)
+                    if message.result.fragment:  # It may end in the middle of a revision.
+                        continue
+                    items, pairs = self._items(pairs), []
                     revision = max((item.revision for item in items), default=revision)
                     yield Changes(items, revision)
 
@@ -393,6 +420,8 @@ class EtcdStore(MetaStore):
         if response.status != 200:
             async with response:
                 text = (await response.text(errors="replace"))[:200].strip()
+            if _TOO_LARGE in text:
+                raise _TooLarge(f"etcd can't send so large a reply: {text}")
             hint = f"; {_NO_GATEWAY}" if response.status == 404 else ""
             raise _Refused(f"status {response.status}: {text}{hint}")
         return response
