@@ -15,6 +15,7 @@ from kestrel.errors import Expired, NotLeader
 from kestrel.serving.render import NOTHING, Label
 from kestrel.serving.where import Where
 from kestrel.settings import END_OF_TIME
+from kestrel.timeline import unlisted
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.revisions import ADVERTISERS
 from kestrel.timeline.timeline import Timeline
@@ -99,7 +100,9 @@ def is_known(timeline: Timeline, fold: Fold | None, advertiser: str) -> bool:
     """False only if it is certain that the advertiser has no rates, and no counts that are still kept."""
     if advertiser in timeline.advertisers or advertiser in timeline.books:
         return True
-    if fold is None or timeline.unnamed or len(timeline.advertisers) >= ADVERTISERS:
+    if fold is None or timeline.unnamed or unlisted.may_have(timeline.unlisted, advertiser):
+        return True
+    if timeline.level < 8 and len(timeline.advertisers) >= ADVERTISERS:
         return True
     return fold.size(advertiser, timeline.exact_until, END_OF_TIME) > 0
 
@@ -130,6 +133,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         books={},
         sources={},
         advertisers={},
+        unlisted=b"",
         revisions=[],
     )
 

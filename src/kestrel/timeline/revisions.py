@@ -29,10 +29,14 @@ def first_revised(revisions: Revisions, since: int) -> int:
     return revisions[at][1] if at < len(revisions) else END_OF_TIME
 
 
-def note_advertisers(known: dict[str, int], names: Iterable[str], until: int, floor: int) -> None:
-    """`known` has, oldest first, the minute before which all of each advertiser's events lie."""
+def note_advertisers(known: dict[str, int], names: Iterable[str], until: int, floor: int) -> list[str]:
+    """`known` has, oldest first, the minute before which all of each advertiser's events lie.
+
+    Returns those that it has dropped for lack of room.
+    """
     for name in names:
         known[name] = max(until, known.pop(name, 0))
     gone = [*takewhile(lambda name: known[name] <= floor, known)]
-    for name in [*islice(known, max(len(gone), len(known) - ADVERTISERS))]:
+    for name in (dropped := [*islice(known, max(len(gone), len(known) - ADVERTISERS))]):
         del known[name]
+    return dropped[len(gone) :]

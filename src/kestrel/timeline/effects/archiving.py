@@ -1,15 +1,15 @@
 """Steps of the slow path, which archive the log and make windows exact."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
-from kestrel.timeline import records
+from kestrel.timeline import records, unlisted
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.effects.common import add_files, drop_files, mark_span, note_revision
 from kestrel.timeline.effects.exemptions import note_late
 from kestrel.timeline.effects.losses import mark_later_losses
 from kestrel.timeline.effects.stripes import archive_rounds
 from kestrel.timeline.prefix import Closing, Prefix
-from kestrel.timeline.revisions import note_advertisers
+from kestrel.timeline.revisions import ADVERTISERS, note_advertisers
 
 
 def cut_over(timeline: Prefix, record: records.Cutover) -> bool:
@@ -62,11 +62,20 @@ def seal(timeline: Prefix, record: records.Sealed) -> bool:
 
 
 def name_advertisers(timeline: Prefix, record: records.Named) -> bool:
-    _note_advertisers(timeline, record.advertisers)
+    if timeline.level >= 8 and len(timeline.advertisers) >= ADVERTISERS:  # They would push out more recent ones.
+        timeline.unlisted = unlisted.with_names(timeline.unlisted, record.advertisers)
+    else:
+        _note_advertisers(timeline, record.advertisers)
     timeline.unnamed &= not record.is_last
     return True
 
 
-def _note_advertisers(timeline: Prefix, names: Iterable[str]) -> None:
+def _note_advertisers(timeline: Prefix, names: Sequence[str]) -> None:
     until = timeline.settings.first_unreached(timeline.time)
-    note_advertisers(timeline.advertisers, names, until, timeline.counts_floor)
+    dropped = note_advertisers(timeline.advertisers, names, until, timeline.counts_floor)
+    if timeline.level < 8 or len(timeline.advertisers) < ADVERTISERS:
+        timeline.unlisted = b""  # The oldest of the list have expired, and so have all that it dropped before them.
+    elif len(names) >= ADVERTISERS:  # A step names no more than that.
+        timeline.unlisted = unlisted.EVERYONE
+    else:
+        timeline.unlisted = unlisted.with_names(timeline.unlisted, dropped)

@@ -10,6 +10,7 @@ from kestrel.settings import LaterSalt
 from kestrel.timeline import records
 from kestrel.timeline.effects.losses import date_losses, mark_later_losses
 from kestrel.timeline.prefix import Prefix
+from kestrel.timeline.revisions import ADVERTISERS
 
 
 def level_record(timeline: Prefix, level: int) -> records.Level:
@@ -27,6 +28,8 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
         mark_later_losses(timeline, timeline.absent)
     if before < 7 <= record.level:
         date_losses(timeline)
+    if before < 8 <= record.level:
+        timeline.unnamed |= len(timeline.advertisers) >= ADVERTISERS  # Earlier levels forgot those that didn't fit.
     if before >= 5:
         return True
     settings, timeline.upgraded = timeline.settings, timeline.time
