@@ -135,7 +135,7 @@ def test_a_nodes_loop_never_waits_for_a_hook_and_tries_a_failed_one_again(tmp_pa
 
     def answer():
         try:
-            return str(supports(rules))
+            return str(supports(rules, calls=True))
         except Unavailable as error:
             return str(error)
 

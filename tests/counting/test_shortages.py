@@ -6,6 +6,7 @@ import resource
 import signal
 import sqlite3
 import threading
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -70,12 +71,12 @@ def test_events_are_tried_even_if_the_rule_now_raises_on_a_bare_one(box):
 
 def test_a_lack_of_descriptors_in_a_librarys_own_words_lets_no_event_pass(tmp_path):
     bound = BoundRule("test_asks_sqlite", {"path": str(tmp_path / "db")})
-    assert bound.judge_table(BOTS).all()
+    assert bound.try_table(BOTS)[0].all()
     usual = resource.getrlimit(resource.RLIMIT_NOFILE)
     with pytest.raises(OSError, match="Too many open files"), contextlib.ExitStack() as stack:
         stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, usual)
         resource.setrlimit(resource.RLIMIT_NOFILE, (3, usual[1]))
-        bound.judge_table(BOTS)
+        bound.try_table(BOTS)
 
 
 def test_a_lack_of_threads_that_the_rule_hides_lets_no_event_pass(monkeypatch):
@@ -85,7 +86,7 @@ def test_a_lack_of_threads_that_the_rule_hides_lets_no_event_pass(monkeypatch):
     bound = BoundRule("test_hides_its_errors", {})
     monkeypatch.setattr(threading.Thread, "start", refuse)
     with pytest.raises(RuntimeError, match="new thread"):
-        bound.judge_table(BOTS)
+        bound.try_table(BOTS)
 
 
 @pytest.mark.parametrize("link", ["__cause__", "__context__"])
@@ -97,7 +98,7 @@ def test_a_wrapped_shortage_is_one(link):
     assert is_shortage(error)
 
 
-@pytest.mark.parametrize("ask", [check, supports])
+@pytest.mark.parametrize("ask", [check, partial(supports, calls=True)], ids=["check", "supports"])
 def test_a_shortage_is_no_fault_of_an_epoch(tmp_path, ask):
     (short := tmp_path / "short").touch()
     with pytest.raises(Unavailable, match="new thread"):
@@ -144,7 +145,7 @@ def test_nodes_that_started_in_a_shortage_lead_once_it_is_over(ruled, tmp_path):
     ruled.kill(0, 1, 2)
     (short := tmp_path / "short").touch()
     ruled.restart(0, 1, 2)
-    wait_until(lambda: "this node lacks" in str(ruled.status()), "the nodes to meet the shortage")
+    wait_until(lambda: "was denied memory, threads" in str(ruled.status()), "the nodes to meet the shortage")
     during = str(ruled.status())
     short.unlink()
     wait_until(lambda: ruled.send([event("e")]).status == 200, "an event to be saved")

@@ -58,7 +58,8 @@ class Analyst:
         number = len(self.orders) + 1
         self.world.oracle.rules[number] = rules
         definition = self.random.choice([1, BY_PUBLISHER]) if self.identities else 1
-        return self.store(orders.Order(Epoch(number, rules, definition), start, activated=start is None))
+        epoch = Epoch(number, rules, definition, strict=bool(rules.custom) and self.world.cluster.level >= 8)
+        return self.store(orders.Order(epoch, start, activated=start is None))
 
     def replay(self):
         return self.create(self.world.start_ms // 60_000 - self.random.randint(-1, HISTORY_MINUTES))

@@ -8,11 +8,12 @@ from unittest.mock import patch
 from kestrel.counting.custom import rule
 from kestrel.counting.epoch import PLUGIN
 from kestrel.counting.sandbox import Fault, Trial
+from kestrel.limits import RULE_OPEN_S
 from tests.simulator.loop import OWNER
 from tests.simulator.oracle import Broken
 
 NAME = "simulated"
-AGENTS = ["human"] * 12 + ["bot"] * 4 + ["slow bot"] * 3 + ["poison"]
+AGENTS = ["human"] * 12 + ["bot"] * 4 + ["slow bot"] * 3 + ["poison", "odd"]
 
 
 def is_injected(seed):
@@ -24,6 +25,8 @@ def simulated(events):
     agents = events["user_agent"].to_pylist()
     if "poison" in agents:
         OWNER.get().fail(Broken("P5: a custom rule hung outside its sandbox"))
+    if "odd" in agents:
+        raise ValueError("an odd agent")
     return [agent in ("bot", "slow bot") for agent in agents]
 
 
@@ -36,8 +39,11 @@ class Sandbox:
 
     def attempt(self, name, parameters, table, seconds):
         agents = [] if name.startswith(PLUGIN) else table["user_agent"].to_pylist()
-        if "poison" in agents or ("slow bot" in agents and self.random.random() < 0.5):
+        if "poison" in agents or ("slow bot" in agents and seconds < RULE_OPEN_S and self.random.random() < 0.5):
             return Trial(self.random.choice(list(Fault)))
+        return Trial(None, raised=[row for row, agent in enumerate(agents) if agent == "odd"])
+
+    def open(self, name, parameters):
         return Trial(None)
 
 

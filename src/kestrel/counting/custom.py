@@ -1,9 +1,7 @@
 """Fraud rules written in Python, over Arrow columns."""
 
-import contextlib
 import logging
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
 
@@ -13,9 +11,11 @@ import pyarrow as pa
 
 from kestrel.counting.columns import SCHEMA, Columns
 from kestrel.counting.decode import Router
+from kestrel.counting.epoch import ANYONE
+from kestrel.counting.failures import DefinitionFailed, records_of
 from kestrel.counting.opening import HOOKS, Hook, open_plugin
 from kestrel.counting.plugins import Registry
-from kestrel.counting.text import Mask
+from kestrel.counting.text import INT32, Mask
 from kestrel.counting.threads import plugin_threads
 from kestrel.errors import Invalid
 from kestrel.shortage import is_shortage, require_spare_resources
@@ -39,7 +39,6 @@ class _Rule(NamedTuple):
 
 
 _RULES: Registry[str, _Rule] = Registry("custom rule")
-_unchecked: ContextVar[tuple[str, ...]] = ContextVar("unchecked", default=())
 
 
 def rule(name: str, fields: Mapping[str, type], open: Hook | None = None) -> Callable[[Function], Function]:
@@ -79,7 +78,9 @@ class BoundRule:
         self._name = name
         self._function = _RULES.find(name).function
         self._parameters = {} if parameters is None else parameters
-        self._failures = 0
+        self._failures, self._last_error = 0, ""
+        self.is_strict = False
+        """See `Epoch.strict`."""
 
     def checked(self) -> Self:
         """Raises `Invalid` if the rule fails on a bare event, unless a shortage may be the cause."""
@@ -96,15 +97,39 @@ class BoundRule:
         return self
 
     def judge(self, events: Columns) -> Mask:
+        """Raises `DefinitionFailed` if the rule raises on events that the log does not let pass for that."""
         if len(events) and not events.exempt:
-            return self.judge_table(read_fields(self._name, events))
+            return self._judge(events)
         asked, invalid = ~events.exempted(self._name), np.zeros(len(events), np.bool_)
         if asked.any():
-            invalid[asked] = self.judge_table(read_fields(self._name, events.take(asked)))
+            invalid[asked] = self._judge(events.take(asked))
         return invalid
 
-    def judge_table(self, table: pa.Table) -> Mask:
-        return self.try_table(table)[0]
+    def _judge(self, events: Columns) -> Mask:
+        invalid, raised = self.try_table(read_fields(self._name, events))
+        if not raised:
+            return invalid
+        failed, cause = events.pick(np.array(raised, INT32)), self._last_error
+        if self.is_strict and (unreported := self._unreported(failed)):
+            raise DefinitionFailed(self._name, cause, unreported)
+        # A report names only advertisers and minutes, and older epochs have none. So the machine is tested too.
+        require_spare_resources()
+        try:
+            check_rule(self._name, self._parameters)
+        except Invalid as error:
+            raise DefinitionFailed(self._name, cause, records_of(failed)) from error
+        return invalid
+
+    def _unreported(self, failed: Columns) -> list[tuple[int, int, str]]:
+        """Those of the records whose advertiser and minute no trial has reported."""
+        start, end = failed.span
+        reported = {
+            (minute, each.advertiser)
+            for each in failed.exempt
+            if each.raised and each.rule == self._name
+            for minute in range(max(start, each.start), min(end, each.end))
+        }
+        return [each for each in records_of(failed) if each[1:] not in reported and (each[1], ANYONE) not in reported]
 
     def try_table(self, table: pa.Table) -> tuple[Mask, list[int]]:
         """The verdicts, and the rows on which the rule raises. None of those has raised only once."""
@@ -115,13 +140,10 @@ class BoundRule:
             if is_shortage(error):
                 raise
         require_spare_resources()
-        invalid, raised = self._search(table, 0) if len(table) <= 1 else self._search_halves(table, 0)
-        if raised:
-            require_spare_resources()
-        return invalid, raised
+        return self._search(table, 0) if len(table) <= 1 else self._search_halves(table, 0)
 
     def _search(self, table: pa.Table, first: int) -> tuple[Mask, list[int]]:
-        """An event on which the rule raises passes it, and only that event: replicas cut their batches differently."""
+        """Narrows an error down to single rows, since replicas cut their batches differently."""
         try:
             return self._call(table), []
         except (Exception, SystemExit) as error:
@@ -129,9 +151,9 @@ class BoundRule:
                 raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
             if len(table) > 1:
                 return self._search_halves(table, first)
-            self._failures += 1
+            self._failures, self._last_error = self._failures + 1, repr(error)[:500]
             if self._failures.bit_count() == 1:
-                log.exception("custom rule %r has raised %d times on events, which pass it", self._name, self._failures)
+                log.exception("custom rule %r has raised %d times on events", self._name, self._failures)
             return np.zeros(len(table), np.bool_), [first] * len(table)
 
     def _search_halves(self, table: pa.Table, first: int) -> tuple[Mask, list[int]]:
@@ -149,21 +171,9 @@ class BoundRule:
         return np.asarray(result.fill_null(False))
 
 
-def bind_checked(name: str, parameters: Any) -> BoundRule:
-    """A node binds all its rules again at each new epoch, on its loop, so it calls each for that only once."""
-    if name not in _unchecked.get():
-        _check(name, msgspec.json.encode(parameters))
-    return BoundRule(name, parameters)
-
-
-@contextlib.contextmanager
-def unchecked(names: Iterable[str]) -> Iterator[None]:
-    """Binds these rules without calling them, since a call may never return."""
-    token = _unchecked.set((*_unchecked.get(), *names))
-    try:
-        yield
-    finally:
-        _unchecked.reset(token)
+def check_rule(name: str, parameters: Any) -> None:
+    """`BoundRule.checked`, until it has once passed in this process. A node asks at each new epoch, on its loop."""
+    _check(name, msgspec.json.encode(parameters))
 
 
 @lru_cache(maxsize=CHECKED)

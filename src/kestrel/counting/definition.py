@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from kestrel.counting import _native
 from kestrel.counting.cells import Cells
 from kestrel.counting.columns import Columns
+from kestrel.counting.custom import check_rule
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.lists import without_lists
@@ -40,15 +41,19 @@ _FEW_EPOCHS = 32
 """Looking at so many is quicker than finding those that govern a batch."""
 
 
-def check(epoch: Epoch, wait: bool = True) -> None:
+def check(epoch: Epoch, wait: bool = True, calls: bool = True) -> None:
     """Raises `Invalid`, naming the cause, unless this process can count under the epoch. It reads no stored list.
 
     Raises `Unavailable` if a shortage leaves that unknown, or if it may not `wait` for a plugin to open.
+    If it `calls`, it opens the plugins and calls each rule once, with no limit. So they must have passed a trial.
     """
     for _, piece in epoch.pieces():
         try:
-            open_plugins(piece, wait)
+            if calls:
+                open_plugins(piece, wait)
             definition_of(replace(piece, lists={}))
+            for name in sorted(piece.called().keys() - {piece.plugin}) if calls else ():
+                check_rule(name, piece.rules.custom[name])
         except (Invalid, Unavailable):
             raise
         except Exception as error:
@@ -60,19 +65,22 @@ def check(epoch: Epoch, wait: bool = True) -> None:
             ) from error
 
 
-def supports(epoch: Epoch) -> bool:
+def supports(epoch: Epoch, calls: bool = False) -> bool:
     try:
-        check(epoch, wait=False)
+        check(epoch, wait=False, calls=calls)
     except Invalid:
         return False
     return True
 
 
-def supports_all(epochs: Iterable[Epoch]) -> bool:
-    """Whether this process has the code that they name. Their lists were checked when they were ordered."""
+def supports_all(epochs: Iterable[Epoch], calls: bool = False) -> bool:
+    """Whether this process has the code that they name. Their lists were checked when they were ordered.
+
+    Only a process that is about to count under them needs `calls`, which `check` explains.
+    """
     pieces = (piece for epoch in epochs for _, piece in epoch.pieces())
     kinds = {(piece.definition, msgspec.json.encode(piece.rules.custom)): piece for piece in pieces}
-    return all(supports(without_lists(piece)) for piece in kinds.values())
+    return all(supports(without_lists(piece), calls) for piece in kinds.values())
 
 
 def id_keys(columns: Columns, salt: bytes = b"") -> Keys:

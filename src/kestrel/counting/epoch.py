@@ -1,13 +1,16 @@
 """An epoch names everything that decides whether an event is billable."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any
 
 from msgspec import Struct
 from msgspec.structs import fields, replace
 
 from kestrel import levels
+from kestrel.settings import END_OF_TIME
 
+END_OF_LOG = 2**53
+"""Beyond every position."""
 BUILT_IN = range(1_000_000, 1_001_000)
 """The numbers of Kestrel's own versions of the definition after 1. No plugin can take one."""
 NEWEST = 1_000_002
@@ -47,6 +50,8 @@ class StoredList(Struct, frozen=True, array_like=True, forbid_unknown_fields=Tru
         return replace(self, name=f"{partition}/{self.name.partition('/')[2]}")
 
 
+ANYONE = ""
+"""In place of an advertiser's name."""
 PLUGIN = "definition "
 IDENTITY = " (identity)"
 """Ends the name under which a plugin's `identity` is screened. Such an exemption's minutes are those that it may
@@ -69,8 +74,16 @@ class Exemption(Struct, frozen=True, array_like=True, forbid_unknown_fields=True
     def during(self, start: int, end: int) -> "Exemption":
         return replace(self, start=max(self.start, start), end=min(self.end, end))
 
+    def as_report(self) -> "Exemption":
+        """With an empty range of positions, so that it exempts nothing among real exemptions."""
+        return replace(self, first=1, last=0)
+
     def covers(self, rule: str, position: int, minute: int) -> bool:
         return rule == self.rule and self.first <= position <= self.last and self.start <= minute < self.end
+
+
+def without_reports(exemptions: Iterable[Exemption]) -> list[Exemption]:
+    return [each for each in exemptions if not each.raised]
 
 
 @levels.since(7)
@@ -106,13 +119,16 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     earlier: tuple[tuple[int, "Epoch"], ...] = ()
     """Of an epoch that undoes others: (first minute after, whose rules and definition apply), in ascending order."""
     exempt: tuple[Exemption, ...] = ()
-    """What one partition's log says about the records on which a custom rule hung, crashed or ran out of memory."""
+    """What one partition's log says about the records on which a custom rule hung, crashed or ran out of memory.
+    From level 8 on it also has reports: for which advertisers and minutes a trial has seen a rule raise."""
     continues: int = 0
     """The `layer` of the minutes before, if it took over open windows. Those have no blocks that it must retract."""
     lists: dict[str, StoredList] = {}
     """By rule, the lists that `rules` leaves empty because they are files."""
     sums: Annotated[Sums, levels.Since(5)] = {}
     views: Annotated[Views, levels.Since(5)] = {}
+    strict: Annotated[bool, levels.Since(8)] = False
+    """A custom rule's error lets an event pass only under a report in `exempt`. Earlier levels kept no reports."""
 
     def in_partition(self, partition: int) -> "Epoch":
         return replace(self, lists={rule: stored.in_partition(partition) for rule, stored in self.lists.items()})
@@ -132,6 +148,12 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     def suspensions(self) -> "tuple[Exemption, ...]":
         """The exemptions by which a rule was given up, rather than passed by one event."""
         return tuple(each for each in self.exempt if each.first < each.last)
+
+    def called(self) -> dict[str, Any]:
+        """The parameters of its own custom rules and plugin, by name, but for those that are suspended for good."""
+        suspended = {each.rule for each in self.exempt if each.last >= END_OF_LOG and each.end >= END_OF_TIME}
+        named = self.rules.custom | ({self.plugin: None} if self.plugin else {})
+        return {name: parameters for name, parameters in named.items() if name not in suspended}
 
     def has_measures(self) -> bool:
         """Whether it has a sum or a view, for any minute."""

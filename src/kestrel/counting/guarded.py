@@ -14,31 +14,19 @@ import pyarrow as pa
 from kestrel.counting.as_logged import AsLogged
 from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.epoch import IDENTITY, Rules
+from kestrel.counting.failures import DefinitionFailed as DefinitionFailed
+from kestrel.counting.failures import records_of
 from kestrel.counting.opening import open_plugin
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text
 from kestrel.counting.threads import plugin_threads
-from kestrel.errors import JobFailed, KestrelError
+from kestrel.errors import KestrelError
 from kestrel.shortage import is_shortage, require_spare_resources
 
 Values = TypeVar("Values", bound=Mask | pa.Array)
 
 CAP = " (cap)"
-"""After a definition's name, in an exemption: the click is not held to the cap, and doesn't use it up."""
-
-
-class DefinitionFailed(JobFailed):
-    """A plugin raised on a batch. `records` has each one's position, minute and advertiser."""
-
-    def __init__(self, rule: str, cause: str, records: list[tuple[int, int, str]]) -> None:
-        super().__init__(rule, cause, records)
-        self.rule, self.cause, self.records = rule, cause, records
-
-    def __str__(self) -> str:
-        return (
-            f"{self.rule!r} raised on a batch of {len(self.records):,} events: {self.cause}. "
-            "Mend the plugin so that it judges each event by itself, or replay those minutes under another definition"
-        )
+"""After a definition's or a rule's name, in an exemption: the click is not held to the cap, and doesn't use it up."""
 
 
 def built_in_of(version: type[Definition]) -> type[Definition]:
@@ -94,11 +82,6 @@ def _is_failed_read(error: BaseException) -> bool:
     return innermost not in (__name__, "kestrel.counting.identities")  # These two call plugins, and read nothing.
 
 
-def records_of(events: Columns) -> list[tuple[int, int, str]]:
-    fields = events.position().tolist(), events.minute.tolist(), events.text("advertiser").to_arrow().to_pylist()
-    return [*zip(*fields, strict=True)]
-
-
 class _FullExtra(Text):
     """Its last record has every member."""
 
@@ -151,11 +134,17 @@ class Guarded(Definition):
     def __init__(self, version: type[Definition], name: str, rules: Rules) -> None:
         """Exemptions call it `name`."""
         self._own, self._name, self._rules = version(rules), name, rules
-        self.click_cap, self.needs_screening = self._own.click_cap, True
+        self.click_cap, self.needs_screening, self._is_strict = self._own.click_cap, True, False
 
     @cached_property
     def _built_in(self) -> Definition:
-        return built_in_of(type(self._own))(self._rules)
+        definition = built_in_of(type(self._own))(self._rules)
+        return definition.strictly() if self._is_strict else definition
+
+    def strictly(self) -> Definition:
+        self._own.strictly()
+        self._is_strict = True
+        return self
 
     @property
     def has_own_rule(self) -> bool:
@@ -175,8 +164,9 @@ class Guarded(Definition):
         return blocked
 
     def apply_rules(self, events: Columns, blocked: Mask) -> Iterator[str]:
-        open_plugin(self._name)
         for definition, some in self._shares(events):
+            if definition is self._own:
+                open_plugin(self._name)
             for rule in definition.apply_rules(for_plugin(events, some), own := blocked[some]):
                 blocked[some] = own
                 yield rule

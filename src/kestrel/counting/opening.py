@@ -80,6 +80,6 @@ def open_plugin(name: str, parameters: Any = None) -> None:
 
 def open_plugins(epoch: Epoch, wait: bool) -> None:
     """A node's loop must not `wait`. It starts the hooks in threads, and gets `Unavailable` until they have ended."""
-    for name, parameters in (epoch.rules.custom | ({epoch.plugin: None} if epoch.plugin else {})).items():
+    for name, parameters in epoch.called().items():
         if opening := _find(name, parameters):
             opening.run() if wait else opening.require()

@@ -12,7 +12,7 @@ import pyarrow as pa
 from kestrel import limits
 from kestrel.counting import _native
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import bind_checked
+from kestrel.counting.custom import BoundRule
 from kestrel.counting.epoch import Rules
 from kestrel.counting.lists import BUCKETS, KEYED_BYTES, SUBSTRINGS, Inside, Values, as_array, buckets_for
 from kestrel.counting.text import BOOL, Mask, Text
@@ -107,7 +107,7 @@ class Definition:
             for rule, field, matcher in _BLOCK_LISTS
             if getattr(rules, rule)
         ]
-        self._custom = {CUSTOM + name: bind_checked(name, rules.custom[name]) for name in sorted(rules.custom)}
+        self._custom = {CUSTOM + name: BoundRule(name, rules.custom[name]) for name in sorted(rules.custom)}
         self.needs_screening = bool(self._custom)
 
     @property
@@ -128,6 +128,12 @@ class Definition:
     def shown(events: Columns) -> Columns:
         """The events as `block_users` and custom rules see them."""
         return events
+
+    def strictly(self) -> "Definition":
+        """For an epoch that is `strict`."""
+        for custom in self._custom.values():
+            custom.is_strict = True
+        return self
 
     def compile(self) -> "Definition":
         """Does now what `blocked` would otherwise do when it first needs it."""

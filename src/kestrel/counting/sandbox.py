@@ -22,10 +22,11 @@ from typing import Any, NamedTuple
 import msgspec
 import psutil
 import pyarrow as pa
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import BoundRule, bare_event, unchecked
+from kestrel.counting.custom import BoundRule, bare_event
 from kestrel.counting.epoch import IDENTITY, PLUGIN, Epoch, Exemption
 from kestrel.counting.identities import Identity, keys_under
 from kestrel.counting.opening import open_plugin
@@ -56,7 +57,7 @@ class Fault(enum.StrEnum):
     HUNG = "took too long"
     CRASHED = "ended its process"
     RAISED = "raised an error"
-    """Only of a definition or an `open` hook. An event on which a rule raises needs no exemption."""
+    """Only of a definition or an `open` hook. The events on which a rule raises are listed in `Trial.raised`."""
     MEMORY = "took too much memory"
     DENIED = "was denied memory, threads, descriptors or CPU time"
     """Never the rule's fault."""
@@ -98,8 +99,7 @@ class Sandbox:
 
     def bind(self, epoch: Epoch, caps: bool) -> tuple[int, dict[str, Any], bool]:
         """The parameters for trying its plugin's definition, and its `clicker` too if it `caps`."""
-        with unchecked(epoch.rules.custom):
-            definition = definition_of(epoch).compile()
+        definition = definition_of(replace(epoch, strict=False)).compile()
         if (key := id(definition)) not in _definitions:
             _definitions[key] = definition
             if len(_definitions) > DEFINITIONS:
@@ -280,6 +280,8 @@ def _call(name: str, parameters: bytes, table: bytes | None, warms_up: bool) -> 
                 _try_plugin(name, parameters, events)
         else:
             _, raised = _bind(name, parameters).try_table(events)
+            if raised:
+                require_spare_resources()
     except Exception as error:
         if shortage := find_shortage(error):
             return Trial(Fault.MEMORY if isinstance(shortage, MemoryError) and _has_room() else Fault.DENIED)

@@ -22,6 +22,7 @@ from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
 from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.sandbox import AlwaysFails, Fault, Sandbox
+from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
@@ -46,7 +47,7 @@ class Finding(NamedTuple):
 
 
 class Raising(Finding):
-    """The rule raises on these records. That needs no exemption, since they pass it wherever it is called."""
+    """The rule raises on these records. The log gets a report of their minutes, in which such events pass it."""
 
 
 class Hopeless(Finding):
@@ -69,7 +70,14 @@ def check_rules(epoch: Epoch) -> None:
 
 
 def screen(
-    epoch: Epoch, events: Columns, start: int, end: int, patience: int, margin: int = 0, are_saved: bool = False
+    epoch: Epoch,
+    events: Columns,
+    start: int,
+    end: int,
+    patience: int,
+    margin: int = 0,
+    are_saved: bool = False,
+    is_retrial: bool = False,
 ) -> list[Finding]:
     """Tries the epoch's plugins on the events of the minutes [start, end) that are not exempt already.
 
@@ -80,9 +88,9 @@ def screen(
     findings: list[Finding] = []
 
     def search(name: str, parameters: Any, table: pa.Table, asked: Mask) -> Mask:
-        """Returns the events at fault."""
+        """Returns the events that get no verdict."""
         try:
-            found = (own := _Search(name, parameters, table)).run(patience)
+            found = (own := (_Retrial if is_retrial else _Search)(name, parameters, table)).run(patience)
         except AlwaysFails:
             if not are_saved:
                 raise
@@ -91,9 +99,9 @@ def screen(
         records = None if found is None else asked.nonzero()[0][found].tolist()
         if records != [] or own.failed_calls:
             findings.append(Finding(name, records, own.failed_calls))
-        if own.raised:
-            findings.append(Raising(name, asked.nonzero()[0][sorted(own.raised)].tolist(), 0))
-        return asked.copy() if records is None else np.isin(np.arange(len(asked)), records)
+        if raised := asked.nonzero()[0][sorted(own.raised)].tolist():
+            findings.append(Raising(name, raised, 0))
+        return asked.copy() if records is None else np.isin(np.arange(len(asked)), [*records, *raised])
 
     def search_definition(piece: Epoch, asked: Mask, judged: Mask, caps: bool) -> Mask:
         """Its custom rules are called only on the `judged` events."""
@@ -124,6 +132,26 @@ def screen(
         if (asked := near & ~identity.exempts(events.position())).any():
             search(identity.name, epoch.at(low).definition, events.take(asked).to_arrow(), asked)
     return findings
+
+
+def retry(epoch: Epoch, batches: Iterable[Columns], start: int, end: int) -> set[str]:
+    """The plugins that would now hang, end or swell a process that opened them and counted these logged events.
+
+    One that merely raises is not among them: a process survives that, and deals with it itself.
+    """
+    failing: set[str] = set()
+    for _, _, piece in piece_ranges([(0, epoch)], start, end):
+        for name, parameters in piece.called().items():
+            call = (name + IDENTITY, piece.definition) if name == piece.plugin else (name, parameters)
+            if (fault := _sandbox.open(*call).fault) is Fault.RAISED:
+                return failing
+            if fault:
+                failing |= {name, call[0]}
+    for events in () if failing else batches:
+        findings = screen(epoch, events.exempting(epoch.exempt), start, end, 0, are_saved=True, is_retrial=True)
+        if failing := {each.rule for each in findings if each.records is None}:
+            break
+    return failing
 
 
 def _hopeless_rules(epoch: Epoch) -> list[str]:
@@ -196,3 +224,16 @@ class _Search:
             column = self._table[field]
             same &= np.asarray(column.is_null() if value is None else pc.equal(column, value).fill_null(False))
         return same
+
+
+class _Retrial(_Search):
+    """These events have passed a trial, perhaps in smaller calls on a faster machine. So only a hang is too slow."""
+
+    def run(self, patience: int) -> list[int] | None:
+        for first in range(0, len(self._table), CALL_EVENTS):
+            table = self._table.slice(first, CALL_EVENTS)
+            trial = _sandbox.attempt(self._name, self._parameters, table, limits.RULE_OPEN_S)
+            if trial.fault and trial.fault is not Fault.RAISED:
+                return None
+            self.raised += (first + row for row in trial.raised)
+        return []

@@ -8,7 +8,6 @@ import msgspec
 from msgspec.structs import replace
 
 from kestrel.counting.as_logged import AsLogged
-from kestrel.counting.custom import unchecked
 from kestrel.counting.epoch import BUILT_IN, LISTS, NEWEST, Epoch
 from kestrel.counting.guarded import Guarded, built_in_of
 from kestrel.counting.lists import rules_of
@@ -53,11 +52,12 @@ def definition_of(epoch: Epoch) -> Definition:
     # Parameters are also compared as JSON, since Python holds 1, 1.0 and True equal.
     rules, stored = epoch.rules, frozenset((rule, each.name) for rule, each in epoch.lists.items())
     lists = tuple(tuple(getattr(rules, rule)) for rule in LISTS)
-    identity = epoch.definition, lists, stored, rules.max_clicks_per_user, msgspec.json.encode(rules.custom)
+    custom = msgspec.json.encode(rules.custom)
+    identity = epoch.definition, lists, stored, rules.max_clicks_per_user, custom, epoch.strict
     if (definition := _compiled.get(identity)) is None:
         version, whole = version_of(epoch), rules_of(epoch)
-        with unchecked({each.rule for each in epoch.suspensions()}):
-            definition = _compiled[identity] = Guarded(version, epoch.plugin, whole) if epoch.plugin else version(whole)
+        definition = Guarded(version, epoch.plugin, whole) if epoch.plugin else version(whole)
+        _compiled[identity] = definition.strictly() if epoch.strict else definition
         if stored or any(lists) or rules.custom:
             _recent.append(definition)
     return definition

@@ -206,6 +206,7 @@ def opening(view: ClusterView, order: Order, partition: int) -> BeginEpoch:
     earlier = []
     for each in order.past[partition].sources[:-1]:
         source = resolve(each[1:], order_of)
-        piece = with_measures(Epoch(epoch.number, source.rules, source.definition, lists=source.lists), source)
+        piece = Epoch(epoch.number, source.rules, source.definition, lists=source.lists, strict=epoch.strict)
+        piece = with_measures(piece, source)
         earlier.append((each[0], piece.in_partition(partition)))
     return BeginEpoch(replace(epoch, earlier=tuple(earlier)), order.past[partition].start, needs_lists=True)

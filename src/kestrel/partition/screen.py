@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.columns import Columns
-from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Rules, Schedule
+from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Rules, Schedule, without_reports
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.screening import Finding, Raising, check_rules, exemptions_of, screen
@@ -122,7 +122,7 @@ class Screen:
             rule, records, failed_calls = finding
             self._failed_at.extend([now] * failed_calls)
             room = math.inf if isinstance(finding, Raising) else limits.RULE_EXEMPTIONS
-            if records is None or len(timeline.exempt.get(number, ())) + len(records) > room:
+            if records is None or len(without_reports(timeline.exempt.get(number, ()))) + len(records) > room:
                 self._failed_at.clear()
                 for exemptions in decided:
                     exemptions.append((number, Exemption(rule, 0, END_OF_LOG, 0, END_OF_TIME)))
@@ -178,8 +178,9 @@ def describe_exemptions(timeline: Timeline) -> list[str]:
     newest = {timeline.in_force.number, *([timeline.replay.epoch.number] if timeline.replay else [])}
     found = []
     for number in sorted(newest & timeline.exempt.keys()):
-        for rule in sorted({each.rule for each in timeline.exempt[number]}):
-            own = [each for each in timeline.exempt[number] if each.rule == rule]
+        exempt = without_reports(timeline.exempt[number])
+        for rule in sorted({each.rule for each in exempt}):
+            own = [each for each in exempt if each.rule == rule]
             single = all(each.first == each.last for each in own)
             what = f"on {len(own):,} events, which passed it" if single else "so often that it was suspended"
             found.append(

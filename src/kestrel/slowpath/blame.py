@@ -1,4 +1,4 @@
-"""Keeps a step going if a plugin's definition raises on the earlier records that late ones are compared with.
+"""Keeps a step going if a plugin raises on the earlier records that late ones are compared with.
 
 The earlier ones are in exact counts, so their verdicts must stand. The late ones are exempted from the comparison.
 """
@@ -13,7 +13,8 @@ from kestrel.archive.series import Integers
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import IDENTITY, Schedule
-from kestrel.counting.guarded import CAP, DefinitionFailed, records_of
+from kestrel.counting.failures import DefinitionFailed, records_of
+from kestrel.counting.guarded import CAP
 from kestrel.counting.text import Mask
 
 
@@ -42,5 +43,6 @@ def under_cap(late: Columns, clicks: Mask, schedule: Schedule) -> Mask:
     if any(each.rule.endswith(CAP) for _, epoch in schedule for each in epoch.exempt):
         for epoch, governed in list(by_epoch(late, schedule, clicks)):
             for piece, some in by_epoch(late, epoch.pieces(), governed):
-                clicks = clicks & ~(some & late.exempting(epoch.exempt).exempted(piece.plugin + CAP))
+                for name in piece.plugin, *piece.rules.custom:
+                    clicks = clicks & ~(some & late.exempting(epoch.exempt).exempted(name + CAP))
     return clicks

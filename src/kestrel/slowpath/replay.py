@@ -27,7 +27,7 @@ from kestrel.archive.tally import (
 from kestrel.counting.caught import Caught, added
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import COUNT_NAMES, Counter
-from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
+from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule, without_reports
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.screening import Raising, exemptions_of, screen
@@ -194,6 +194,7 @@ def screen_batches(
 ) -> tuple[Exemption, ...]:
     """They hold the positions (after, through], and are to be counted in the minutes [start, end)."""
     margin, patience = settings.dedup_minutes, FAILED_CALLS
+    room = limits.RULE_EXEMPTIONS - len(without_reports(epoch.exempt))
     single: list[Exemption] = []
     given_up: list[Exemption] = []
     raised: dict[tuple[str, str], dict[int, int]] = defaultdict(lambda: defaultdict(int))
@@ -205,7 +206,7 @@ def screen_batches(
             if isinstance(finding, Raising):
                 for each in exemptions_of(events, finding, events.position()[records].tolist()):
                     raised[rule, each.advertiser][each.start] += 1
-            elif records is None or len(epoch.exempt) + len(single) + len(records) > limits.RULE_EXEMPTIONS:
+            elif records is None or len(single) + len(records) > room:
                 single = [each for each in single if each.rule != rule]
                 # An identity could not tell a later copy of these records, since they are known by their ids.
                 last = END_OF_LOG if rule.endswith(IDENTITY) else through
@@ -216,10 +217,9 @@ def screen_batches(
 
 
 def _reports(rule: str, advertiser: str, raised: dict[int, int]) -> Iterator[Exemption]:
-    """Their range of positions is empty, so they exempt nothing."""
     for start, end in coarsened((minute, minute + 1) for minute in raised):
         events = sum(count for minute, count in raised.items() if start <= minute < end)
-        yield Exemption(rule, 1, 0, start, end, advertiser, events)
+        yield Exemption(rule, 0, 0, start, end, advertiser, events).as_report()
 
 
 class ShareCounts(Struct, frozen=True):

@@ -16,8 +16,8 @@ from kestrel.archive import packing
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.batches import Rows
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter, supports_all
-from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.definition import Counter, pieces_of, supports_all
+from kestrel.counting.epoch import PLUGIN, Epoch, Schedule
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.schedule import between
 from kestrel.counting.screening import CALL_EVENTS, Hopeless
@@ -29,7 +29,7 @@ from kestrel.partition.intake import shifted
 from kestrel.partition.screen import Exemptions, Screen, run_job
 from kestrel.partition.submit import Part
 from kestrel.python import Threads
-from kestrel.slowpath.untried import at_fault
+from kestrel.slowpath.untried import at_fault, counted_live, retry_plugins
 from kestrel.storage.store import with_files
 from kestrel.stripes.host import Host
 from kestrel.stripes.messages import RulesVersion
@@ -58,10 +58,10 @@ class Counts(NamedTuple):
 
 
 class RulesFailHere(Unavailable):
-    """Whatever the event. This node may be the cause."""
+    """This node may be the cause."""
 
-    def __init__(self, rules: Sequence[str]) -> None:
-        super().__init__(f"custom rule {rules[0]!r} hangs or crashes here, whatever the event")
+    def __init__(self, rules: Sequence[str], how: str = "hangs or crashes here, whatever the event") -> None:
+        super().__init__(f"custom rule {rules[0]!r} {how}")
         self.rules = rules
 
 
@@ -88,16 +88,22 @@ class Rules:
         self._screen: Screen = earlier._screen if earlier else Screen()
         self._screen.expect(version[1])
         self._compiled = Counter()
+        self._may_call: bool = earlier is not None and earlier._may_call
+        """Whether the plugins have opened in a worker's child, since one that crashes would end this node."""
         self._compiling: tuple[int, asyncio.Task[Counter | None]] | None = earlier._compiling if earlier else None
         """The pending epoch's rules. Long lists take seconds, for which no stretch waits."""
 
-    def require_code(self) -> None:
+    async def require_code(self) -> None:
         """Raises if this node lacks code that the events must pass, or can't open it."""
         timeline, pending = self._timeline, self._timeline.pending
-        epochs = list(timeline.judging_epochs())
+        live = list(pieces_of(timeline.schedule, timeline.exact_until))
         if pending and pending.screened and pending.epoch.needs_screening():
-            epochs.append(pending.epoch)
-        if not supports_all(epochs):
+            live.append(pending.epoch)
+        if (has_code := supports_all([*timeline.judging_epochs(), *live])) and not self._may_call:
+            scopes = counted_live(timeline)
+            failing = await self._node.workers.run("rules", retry_plugins, scopes, (), None) if scopes else []
+            self._may_call = not failing
+        if not (has_code and supports_all(live, self._may_call)):
             raise Invalid(f"{self._node.name} lacks a custom rule or a definition that this partition counts under")
 
     async def compile(self) -> None:
@@ -120,6 +126,8 @@ class Rules:
                     counts = await self._count(slices, exempt, breaks)
                 return counts if has_code else counts._replace(pending=None)
             except DefinitionFailed as error:
+                if not (error.rule.startswith(PLUGIN) or may_suspend(error.rule)):
+                    raise RulesFailHere([error.rule], f"raises here: {error.cause}") from error
                 found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
                 if not (more := [each for each in shifted(found, -UNPLACED) if each not in exempt]):
                     raise
@@ -128,7 +136,7 @@ class Rules:
     def _has_pending_code(self) -> bool:
         """A plugin may be missing here, or still loading its data. Then its epoch waits, and the counts don't."""
         try:
-            return self._timeline.pending is None or supports_all([self._timeline.pending.epoch])
+            return self._timeline.pending is None or supports_all([self._timeline.pending.epoch], self._may_call)
         except Unavailable:
             return False
 
@@ -139,7 +147,7 @@ class Rules:
 
     async def _compile_pending(self, epoch: Epoch) -> Counter | None:
         with contextlib.suppress(KestrelError, OSError):
-            if supports_all([epoch]):
+            if supports_all([epoch], self._may_call):
                 return await self._compile([(0, epoch)])
         await asyncio.sleep(RETRY_S)
         return None
@@ -173,7 +181,7 @@ class Rules:
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
     async def _count(self, slices: Sequence[tuple[Columns, Mask]], exempt: Exemptions, breaks: Breaks) -> Counts:
-        placed = [(number, each) for number, each in shifted(exempt, UNPLACED) if not each.raised]
+        placed = [(number, each.as_report() if each.raised else each) for number, each in shifted(exempt, UNPLACED)]
 
         def exempting(epoch: Epoch) -> Epoch:
             own = [each for number, each in placed if number == epoch.number]

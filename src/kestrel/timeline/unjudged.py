@@ -1,13 +1,13 @@
 """Events that passed a custom rule without its verdict. They are counted as valid, but not invoiced unasked."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel.counting.epoch import Exemption, Schedule
+from kestrel.counting.epoch import ANYONE, Exemption, Schedule
 from kestrel.counting.schedule import number_ranges
 from kestrel.limits import RULE_EXEMPTIONS
 from kestrel.settings import END_OF_TIME
@@ -15,7 +15,6 @@ from kestrel.timeline.absences import Range, joined
 
 RANGES = 16
 """For each advertiser and epoch. Beyond it the nearest are joined."""
-ANYONE = ""
 
 
 class Raised(Struct, frozen=True, array_like=True):
@@ -61,6 +60,27 @@ def note(table: Table, number: int, marks: Iterable[Exemption]) -> None:
     for advertiser, own in by_advertiser.items():
         known = table.setdefault(number, {})
         known[advertiser] = known.get(advertiser, Raised()).with_more(own)
+
+
+def reported(known: Sequence[Exemption], marks: Iterable[Exemption]) -> tuple[tuple[Exemption, ...], list[Exemption]]:
+    """An epoch's exemptions with reports that cover the marks, and those of the reports that now cover anyone.
+
+    A report never covers more than its marks until there are too many. Then one for anyone takes the further ones.
+    """
+    more: dict[tuple[str, str], list[Range]] = defaultdict(list)
+    room = RULE_EXEMPTIONS - sum(each.raised > 0 for each in known)
+    for each in marks:
+        more[each.rule, each.advertiser if len(more) < room else ANYONE].append((each.start, each.end))
+    kept, added = list[Exemption](), list[Exemption]()
+    for each in known:
+        if each.raised and (each.rule, each.advertiser) in more:
+            more[each.rule, each.advertiser].append((each.start, each.end))
+        else:
+            kept.append(each)
+    for (rule, advertiser), ranges in sorted(more.items()):
+        minutes = coarsened(ranges) if advertiser == ANYONE else joined(ranges)
+        added += (Exemption(rule, 1, 0, start, end, advertiser, 1) for start, end in minutes)
+    return (*kept, *added), [each for each in added if each.advertiser == ANYONE]
 
 
 def listed(table: Table, number: int, advertiser: str | None) -> Iterator[Unjudged]:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Exemption
+from kestrel.counting.epoch import Exemption, without_reports
 from kestrel.log.entry import Entry
 from kestrel.timeline import records, unjudged
 from kestrel.timeline.absences import Range
@@ -41,7 +41,9 @@ def exempt_logged(timeline: Prefix, record: records.ExemptLogged) -> bool:
     if (record.archived, record.switched) != (timeline.archived, timeline.switched) or not record.exemptions:
         return False
     for number in sorted({number for number, _ in record.exemptions}):
-        add_earlier_exemptions(timeline, number, [each for epoch, each in record.exemptions if epoch == number])
+        add_earlier_exemptions(timeline, number, own := [each for epoch, each in record.exemptions if epoch == number])
+        if timeline.level >= 8 and timeline.pending and timeline.pending.epoch.number == number:
+            timeline.pending.exempt(own)
     timeline.refolded = timeline.switched = timeline.position
     return True
 
@@ -69,8 +71,20 @@ def add_earlier_exemptions(timeline: Prefix, number: int, exemptions: Sequence[E
 
 def note_raised(timeline: Prefix, number: int, found: Sequence[Exemption]) -> list[Exemption]:
     """Takes out the reports of events on which a rule raised, and returns the real exemptions."""
-    unjudged.note(timeline.raised, number, (each for each in found if each.raised))
-    return [each for each in found if not each.raised]
+    marks = [each for each in found if each.raised]
+    unjudged.note(timeline.raised, number, marks)
+    if marks and timeline.level >= 8:
+        _keep_reports(timeline, number, marks)
+    return without_reports(found)
+
+
+def _keep_reports(timeline: Prefix, number: int, marks: Sequence[Exemption]) -> None:
+    """Counting lets an error pass only where a report says so. So each report comes with a hold on its invoices."""
+    timeline.exempt[number], for_anyone = unjudged.reported(timeline.exempt.get(number, ()), marks)
+    unjudged.note(timeline.raised, number, (replace(each, raised=0) for each in for_anyone))
+    share_exemptions(timeline)
+    if (pending := timeline.pending) and pending.epoch.number == number:
+        pending.epoch = replace(pending.epoch, exempt=unjudged.reported(pending.epoch.exempt, marks)[0])
 
 
 def note_late(timeline: Prefix, amended: Sequence[tuple[str, Range]]) -> None:
