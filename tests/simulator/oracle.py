@@ -48,7 +48,7 @@ class Oracle:
         """For each partition: the highest position that any client has heard of."""
         self.lost_cursors = defaultdict(LostCursors)
         self.seen = Counter()
-        self.exempt = defaultdict(set)
+        self.exempt, self.exemptible = defaultdict(set), ("poison", "slow bot")
         """For each partition and epoch: all that any replica has taken from the log."""
         self._in_force = Counter()
         self._copies = defaultdict(set)
@@ -148,7 +148,8 @@ class Oracle:
                 self.exempt[partition, epoch].add(each)
                 if each.first == each.last and each.end == each.start + 1:
                     agents = [event["user_agent"] for at, event, *_ in self.records[partition] if at == each.first]
-                    require(agents in (["poison"], ["slow bot"]), "P3: a harmless event was exempted", each, agents)
+                    is_due = len(agents) == 1 and agents[0] in self.exemptible
+                    require(is_due, "P3: a harmless event was exempted", each, agents)
 
     def record(self, partition, position, event, time):
         self._add(partition, position, event, event["time"] // 60_000 < self.settings.closed_until(partition, time))

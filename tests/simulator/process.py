@@ -5,7 +5,7 @@ import contextlib
 import contextvars
 from collections import Counter
 from functools import partial
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -181,6 +181,7 @@ class View:
 
     machine_of = staticmethod(str)
     level, upgraded = ClusterView.level, ClusterView.upgraded
+    items = MappingProxyType({})
 
     def __init__(self, world, process):
         self.world, self.process = world, process

@@ -86,7 +86,7 @@ def test_a_leader_that_none_relieves_suspends_the_rule_in_the_end():
 
 def test_a_leader_whose_plugin_cannot_open_gives_way_at_once():
     async def story(world):
-        def supports_all(epochs):
+        def supports_all(epochs, calls=False):
             if OWNER.get().name == sick:
                 raise Unavailable("the open hook raised FileNotFoundError")
             return True

@@ -33,7 +33,7 @@ ON_THE_LOOP = rules.Rules.count.__code__, State.count.__code__, Recount.add.__co
 @pytest.fixture
 def held_s(monkeypatch):
     """For how long the rule has run, by node and by turn of the loop."""
-    held, judge = Counter(), BoundRule.judge_table
+    held, judge = Counter(), BoundRule.try_table
     turn, run_once = 0, VirtualLoop._run_once
 
     def next_turn(loop):
@@ -48,7 +48,7 @@ def held_s(monkeypatch):
             world.loop.now += seconds
         return judge(rule, table)
 
-    monkeypatch.setattr(BoundRule, "judge_table", slowly)
+    monkeypatch.setattr(BoundRule, "try_table", slowly)
     monkeypatch.setattr(VirtualLoop, "_run_once", next_turn)
     for module in "stripes.rules", "fastpath.state", "partition.intake":
         monkeypatch.setattr(f"kestrel.{module}.CALL_EVENTS", CALL_EVENTS // SCALE, raising=False)

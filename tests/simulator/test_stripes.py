@@ -220,7 +220,7 @@ def test_new_custom_rules_wait_for_a_stripe_that_lacks_them_and_its_counts_do_no
     async def story(world):
         scene, rules = SpreadScene(world), Rules(custom={custom_rule.NAME: {}})
         await scene.spread(2)
-        with patch("kestrel.stripes.rules.supports_all", lambda epochs: all(each.number == 1 for each in epochs)):
+        with patch("kestrel.stripes.rules.supports_all", lambda epochs, *_: all(each.number == 1 for each in epochs)):
             await scene.send("first")
             Analyst(world).create(rules=rules)
             for count in range(2, 60):

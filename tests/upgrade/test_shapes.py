@@ -25,6 +25,7 @@ RETIRED_TOPICS = {}
 CHANGED_STRUCTS = {
     "Sealing": "It lost `packs_views`, which the previous release never reads.",
     "CountShares": "It lost `in_pieces`, likewise.",
+    "_Reply": "It is etcd's reply, which no node sends or stores.",
 }
 """Why the previous release still reads each, and writes what this one reads."""
 NEW_FORMATS = {

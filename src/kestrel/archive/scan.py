@@ -15,14 +15,13 @@ from kestrel.archive.parquet import Group, GroupReader, groups_of
 from kestrel.archive.readahead import ReadAhead
 from kestrel.archive.series import Integers
 from kestrel.counting.columns import Columns
+from kestrel.counting.epoch import END_OF_LOG as END_OF_LOG
 from kestrel.counting.text import Mask
 from kestrel.counting.types import Types
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.ranges import Remote
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
-
-END_OF_LOG = 2**53
 
 
 @dataclass(frozen=True, slots=True)

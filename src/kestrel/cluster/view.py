@@ -20,6 +20,7 @@ from kestrel.cluster.layouts import Layout
 from kestrel.cluster.membership import Membership, register
 from kestrel.cluster.old_clusters import raise_old_cluster
 from kestrel.cluster.records import (
+    AGENCIES,
     CLUSTER,
     COORDINATOR,
     PEERS,
@@ -357,6 +358,8 @@ class ClusterView:
         elif key == COORDINATOR:
             self.tenure = codec.decode(value, CoordinatorTerm, key)
             self.directory.coordinator = self.tenure.holder
+        elif key.startswith(AGENCIES):
+            pass  # A list is read from its item, and is deleted once its token has ended.
         elif key == CLUSTER:
             self.cluster = codec.decode(value, Cluster, key)
         else:

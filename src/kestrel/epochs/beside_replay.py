@@ -87,7 +87,7 @@ class _Recount:
 
     def _exempting(self) -> Epoch:
         epoch = self._partition.timeline.with_exemptions(self._epoch)
-        return replace(epoch, exempt=(*epoch.exempt, *(each for each in self._exempt if not each.raised)))
+        return replace(epoch, exempt=(*epoch.exempt, *self._exempt))
 
     async def _count(self, lane: Lane) -> None:
         """Adds what was archived since the last time."""

@@ -89,6 +89,8 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
             # Live events would wait for it in the lane that screens them.
             await node.workers.run("lists", check_epoch, epoch)
         await asyncio.to_thread(check, epoch)
+        if epoch.rules.custom and node.view.level >= 8:
+            order = replace(order, epoch=replace(order.epoch, strict=True))
     if order.replay_from is not None and order.activated:
         await require_archives(node.leaders, order.replay_from)
     if new.undo is not None and new.start is None:

@@ -13,7 +13,7 @@ from msgspec import Struct, json
 
 from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.cluster import changes
-from kestrel.counting.epoch import Exemption
+from kestrel.counting.epoch import Exemption, without_reports
 from kestrel.epochs import beside_replay, orders
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.following import ENFORCING, ReplayFollower
@@ -278,4 +278,4 @@ def _expired_counts_end(timeline: Timeline) -> int:
 
 
 async def _exemptions(node: Host, request: AskExemptions) -> list[Exemption]:
-    return list((await confirmed(node, request.partition)).timeline.exempt.get(request.epoch, ()))
+    return without_reports((await confirmed(node, request.partition)).timeline.exempt.get(request.epoch, ()))

@@ -17,7 +17,7 @@ from kestrel import levels
 from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.counting.batches import Bodies, unpacked_size
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter, supports_all
+from kestrel.counting.definition import Counter, pieces_of, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.counting.guarded import DefinitionFailed
@@ -192,6 +192,9 @@ class State:
         self.is_opening = False
         """That was only a plugin which is loading its data, as it does on every replica."""
         self.dropped_lists: list[str] = []
+        self.retried: int | None = None
+        """Up to here, this node's trial has shown that plugins still judge the logged events. It calls none before."""
+        self.inherited = 0
         self._plugins: set[str] = set()
         self._plugin_dropped = 0
         """Where one was last needed. A step is due, since replicas that restart from an older checkpoint need it."""
@@ -207,8 +210,10 @@ class State:
         """An entry's events, if its leader still has them from before it wrote it."""
         self.judged: Judged | None = None
         """Set only while the entries that `judging` was given are applied."""
-        self.tried = self.inherited = 0
+        self.tried = 0
         """The entries up to `inherited` may be from an earlier release. Those up to `tried` were tried here."""
+        self.plugin_failing: tuple[float, float] | None = None
+        """When a plugin first and last failed here while this replica led."""
 
     @property
     def fold(self) -> Fold | None:
@@ -246,6 +251,20 @@ class State:
 
     @property
     def needs_trial(self) -> bool:
+        return self.has_untried_events or self.needs_retrial
+
+    @property
+    def needs_retrial(self) -> bool:
+        """Whether it has since applied entries from before its start, whose plugins may have come to crash."""
+        is_behind = self.retried is not None and self.retried < min(self.position, self.inherited)
+        return is_behind and calls_plugins(self.timeline)
+
+    def pass_retrial(self, position: int) -> None:
+        self.retried = position
+        self._review_epochs()
+
+    @property
+    def has_untried_events(self) -> bool:
         """Whether a fold could meet an event that was written before leaders tried plugins' definitions."""
         timeline = self.timeline
         # Only a release that tries them notes advertisers, and only once its leader has a fold.
@@ -437,6 +456,8 @@ class State:
     def _apply_record(self, entry: Entry) -> Record | None:
         timeline = self.timeline
         exact_until = timeline.exact_until
+        if self.retried is not None and self.retried < self.inherited and not calls_plugins(timeline):
+            self.retried = entry.position - 1
         record = timeline.apply(entry)
         if record:
             self.feed.observe(record, timeline, self.fold)
@@ -695,9 +716,9 @@ class State:
         if not (self.able and self.able_to_replay and self.able_to_recount):
             self._review_epochs()
 
-    def _supports(self, epochs: Iterable[Epoch]) -> bool:
+    def _supports(self, epochs: Iterable[Epoch], calls: bool = False) -> bool:
         try:
-            return supports_all(epochs)
+            return supports_all(epochs, calls and self.retried is not None and not self.needs_retrial)
         except Unavailable as error:
             self.shortage, self.is_opening = str(error), isinstance(error, StillOpening)
             return False
@@ -706,11 +727,12 @@ class State:
         timeline, self.shortage, self.is_opening = self.timeline, "", False
         self.dropped_lists = list(timeline.dropped_lists())
         self.able = self._supports(judging := list(timeline.judging_epochs()))
+        self.able = self.able and self._supports(pieces_of(timeline.schedule, timeline.exact_until), calls=True)
         plugins = {name for epoch in judging for name in (epoch.plugin, *epoch.rules.custom) if name}
         if self._plugins - plugins:
             self._plugin_dropped = timeline.position
         self._plugins = plugins
-        self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])
+        self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch], calls=True)
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
         if timeline.pending and timeline.pending.screened and timeline.pending.epoch.needs_screening():
             self.able &= self.able_to_recount

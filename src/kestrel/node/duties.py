@@ -10,14 +10,14 @@ from typing import TYPE_CHECKING, TypeVar
 from kestrel import levels
 from kestrel.backup import recording
 from kestrel.billing.advertisers import Census
-from kestrel.cluster import holds, layouts
+from kestrel.cluster import agencies, holds, layouts
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import beside_replay, expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
 from kestrel.epochs.retention import first_awaited
 from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
-from kestrel.node import upgrading
+from kestrel.node import retrial, upgrading
 from kestrel.partition.home import Home
 from kestrel.partition.screen import run_job
 from kestrel.slowpath import relisting, salvaging
@@ -57,6 +57,7 @@ async def _lead_home(node: Node, partition: Home) -> None:
         tasks.create_task(_lead_stripes(node, partition))
         tasks.create_task(_repeat(node, partition, "slow path", partial(step, patience=patience), 0.1, _is_hurried))
         tasks.create_task(_repeat(node, partition, "screening", screen_events, 0.0))
+        tasks.create_task(_repeat(node, partition, retrial.DUTY, retrial.watch_closings, 2.0))
         tasks.create_task(_repeat(node, partition, DUTY, ReplayFollower().follow, 0.2))
         tasks.create_task(_repeat(node, partition, beside_replay.DUTY, ReplayFollower().follow_beside, 0.2))
         tasks.create_task(_repeat(node, partition, ENFORCING, follow_rules, 0.1))
@@ -76,6 +77,8 @@ async def _lead_home(node: Node, partition: Home) -> None:
             orders = recording.OrderRecorder().work
             tasks.create_task(_repeat(node, partition, recording.ORDERS_DUTY, orders, recording.EVERY_S))
         if partition.number == 0:
+            sweep = partial(_sweep_agencies, agencies.Sweeper())
+            tasks.create_task(_repeat(node, partition, agencies.DUTY, sweep, agencies.EVERY_S))
             tasks.create_task(_repeat(node, partition, OldSources.DUTY, OldSources().work, 2.0))
             tasks.create_task(_repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S))
             tasks.create_task(_repeat(node, partition, old_lists.DUTY, old_lists.OldListCheck().work, 2.0))
@@ -122,6 +125,10 @@ async def _repeat(
 
 def _is_hurried(partition: Home) -> bool:
     return partition.state.is_hurried
+
+
+async def _sweep_agencies(sweeper: agencies.Sweeper, node: Node, partition: Home) -> bool:
+    return await sweeper.work(node.view, partition.timeline.time)
 
 
 async def _expire(node: Node, partition: Home) -> bool:

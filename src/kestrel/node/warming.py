@@ -17,10 +17,11 @@ from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.breaks import Breaks
 from kestrel.fastpath.rebuild import Rebuild, short_turns
 from kestrel.fastpath.runs import fetch_runs, keep_up, spill_while_crowded
+from kestrel.node import retrial
 from kestrel.partition.home import Home
 from kestrel.partition.stripe import StripeShard
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
-from kestrel.slowpath.untried import append_unserved, at_fault, exempt, screen_tail
+from kestrel.slowpath.untried import append_unserved, exempt, screen_tail
 from kestrel.storage.store import Unfetchable, with_files
 from kestrel.stripes.lending import regain_sums
 from kestrel.stripes.warming import fold_from_archive
@@ -67,7 +68,7 @@ async def warm_up(node: Node, partition: Shard) -> None:
         if isinstance(error, Unfetchable) and partition.replica.leader:
             await _go_on_without(node, partition, error.names)
         elif isinstance(error, DefinitionFailed):
-            exempt(partition, at_fault(partition.timeline, error))
+            await retrial.answer_failure(node, partition, error)
         await asyncio.sleep(RETRY_S)
         return
     finally:
@@ -84,7 +85,7 @@ async def warm_up(node: Node, partition: Shard) -> None:
     except (Unreadable, DefinitionFailed) as error:
         partition.trouble.note("warming", error)
         if isinstance(error, DefinitionFailed):
-            exempt(partition, at_fault(partition.timeline, error))
+            await retrial.answer_failure(node, partition, error)
         await asyncio.sleep(RETRY_S)
         return
     except Damaged as error:
@@ -123,10 +124,10 @@ async def _passes_trial(node: Node, partition: Shard) -> bool:
     """Events that an earlier release has logged are tried first. Those at fault wait for their leader's exemption."""
     state, timeline = partition.state, partition.timeline
     state.inherited = max(state.inherited or partition.log.last, partition.replica.route.start)
-    if not state.needs_trial:
-        return True
-    through, basis = state.position, (timeline.archived, timeline.switched, timeline.in_force.number)
     try:
+        if not state.has_untried_events:
+            return await retrial.passes(node, partition)
+        through, basis = state.position, (timeline.archived, timeline.switched, timeline.in_force.number)
         job = timeline.settings, timeline.fold_schedule(), partition.tail(max(state.tried, timeline.archived))
         found = await node.workers.run("recount", screen_tail, *job)
     except Exception as error:
@@ -140,7 +141,7 @@ async def _passes_trial(node: Node, partition: Shard) -> bool:
         exempt(partition, found)
     else:
         state.tried = through
-    return not found
+    return not found and await _passes_trial(node, partition)
 
 
 def _is_large(partition: Shard) -> bool:

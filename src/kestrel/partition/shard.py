@@ -84,6 +84,8 @@ class Shard(ABC):
             self.replica = self._join(route, node.now())
             self.replica.lost_commits = lost_commits
         self.state = self._read_checkpoint()
+        self.opened_at = self.log.last
+        """Where its log ended when this run began."""
         self._brief()
         self.witness = Witnessing(self.replica, node.view)
         self.intake, self.naming = Intake(node.replication.reply), Naming(node.now())

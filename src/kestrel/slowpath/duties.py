@@ -28,7 +28,7 @@ from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import STEPS_AT_ONCE, Outrun, Step
 from kestrel.slowpath.striped_counting import count_closing
 from kestrel.slowpath.unpublished import Unpublished
-from kestrel.slowpath.untried import at_fault, exempting
+from kestrel.slowpath.untried import at_fault, exempting, may_exempt
 from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
@@ -136,7 +136,7 @@ async def _publish(node: Host, partition: Home, own: Archiver, step: _Begun, sca
     except Outrun:
         return True
     except DefinitionFailed as error:
-        if found := at_fault(timeline, error):
+        if may_exempt(partition, found := at_fault(timeline, error)):
             return await partition.propose(exempting(timeline, found))
         raise
     except Fetching as error:

@@ -98,7 +98,7 @@ class Reporter:
                 raise Unavailable("its new leader has yet to be told the rules")
             rules = Rules(self._node, request.rules_version, request.rules, rules, self._counting)
             try:
-                rules.require_code()
+                await rules.require_code()
             except (Invalid, Unavailable) as error:
                 if not isinstance(error, StillOpening):
                     partition.avoid_leading(str(error))

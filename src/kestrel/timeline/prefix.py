@@ -157,6 +157,8 @@ class Prefix(Struct):
     given_up_blocks: dict[str, GivenUpBlock] = {}
     histories: Annotated[list[History], levels.Since(8)] = []
     forfeits: Annotated[list[Forfeit], levels.Since(8)] = []
+    unlisted: Annotated[bytes, levels.Since(8)] = b""
+    """Those that `advertisers` has had no room for, as `unlisted.py` keeps them."""
 
     @property
     def table(self) -> FileTable:
