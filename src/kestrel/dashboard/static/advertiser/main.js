@@ -1,11 +1,12 @@
 // Starts the advertisers' page, and connects the feed to the views.
 
-import { button, byId, element, fill, foreign } from "../shared/dom.js";
+import { button, byId, fill, foreign } from "../shared/dom.js";
 import { Freshness, now } from "../shared/freshness.js";
 import { repeat, sleep, throttled } from "../shared/pace.js";
 import { amendFragment, fragment, signIn } from "../shared/session.js";
 import { Account } from "./account.js";
 import { followBudgets } from "./budgets.js";
+import { offerClients } from "./clients.js";
 import { plainly } from "./errors.js";
 import { follow } from "./feed.js";
 import { Invoices } from "./invoices.js";
@@ -128,21 +129,9 @@ function followRates() {
   });
 }
 
-/** A name in the address signs in again for that advertiser, and keeps the range and the view. */
-function offerClients() {
-  const { clients, advertiser } = account;
-  const option = (name) => element("option", { value: name, selected: name === advertiser }, name);
-  byId("clients").append(...clients.map(option));
-  byId("clients").hidden = clients.length < 2;
-  byId("clients").onchange = ({ target }) => {
-    amendFragment({ advertiser: target.value, campaign: null });
-    location.reload();
-  };
-}
-
 document.title = `${account.advertiser} · Kestrel`;
 fill(byId("who"), foreign(account.advertiser));
-offerClients();
+offerClients(account);
 fill(byId("ranges"), rangeButtons);
 if (account.typed) amendFragment({ advertiser: account.advertiser });
 byId("dates").onsubmit = chooseDates;

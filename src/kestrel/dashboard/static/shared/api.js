@@ -1,5 +1,7 @@
 // Requests to the cluster, through whichever gateway answers. The token goes only into the Authorization header.
 
+import { sleep } from "./pace.js";
+
 const FIRST_PATIENCE_MS = 5000;
 const MOST_PATIENCE_MS = 80_000;
 const ORDER_PATIENCE_MS = 30_000;
@@ -75,6 +77,21 @@ export class Api {
     return this.#lastToAnswer === ROOT || (await answers(ROOT, AbortSignal.timeout(DOUBT_MS)))
       ? ROOT
       : this.#lastToAnswer;
+  }
+
+  /** Resolves once some gateway is seen to answer, so that a page can be loaded from it. `ROOT` is asked first. */
+  async liveRoot() {
+    for (let ms = DOUBT_MS; ; ms = Math.min(2 * ms, SILENCE_MS)) {
+      for (const gateway of new Set([ROOT, this.#lastToAnswer, ...this.#gateways])) {
+        if (await answers(gateway, AbortSignal.timeout(ms))) return gateway;
+      }
+      await sleep(SIGN_OF_LIFE_MS);
+    }
+  }
+
+  /** From now on every request fails without being sent. */
+  forgetToken() {
+    [this.#token, this.onUnauthorized] = [null, () => {}];
   }
 
   /**
@@ -210,6 +227,7 @@ export class Api {
       return promise.finally(() => timers.splice(0).forEach(clearTimeout));
     };
     signal?.throwIfAborted();
+    if (this.#token == null) throw new NoAnswer();
     signal?.addEventListener("abort", cut);
     try {
       const headers = { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) };

@@ -6,15 +6,15 @@ import { randomName } from "./api.js";
 const CHANNEL = "kestrel:handover";
 const PATIENCE_MS = 2000;
 
-/** Gives the token to the cluster's pages that ask for it. Returns the random name by which they must ask. */
+/** Gives `token()` to the cluster's pages that ask for it. Returns the random name by which they must ask. */
 export function offerToken(token, gateways) {
   const tab = randomName();
   const channel = new BroadcastChannel(CHANNEL);
-  channel.onmessage = ({ data }) => data?.asks === tab && channel.postMessage({ tab, token });
+  channel.onmessage = ({ data }) => data?.asks === tab && channel.postMessage({ tab, token: token() });
   // A channel reaches only pages from the same gateway. A page from another one asks the tab that opened it.
   addEventListener("message", ({ data, origin, source }) => {
     const isOurs = gateways.some((gateway) => new URL(gateway).origin === origin);
-    if (isOurs && data?.asks === tab) source.postMessage({ tab, token }, origin);
+    if (isOurs && data?.asks === tab) source.postMessage({ tab, token: token() }, origin);
   });
   return tab;
 }

@@ -1,7 +1,7 @@
 // Signing in, by a link's fragment or by the form. The token lasts as long as the tab.
 
 import { Api, ROOT } from "./api.js";
-import { byId, fill } from "./dom.js";
+import { byId, element, fill } from "./dom.js";
 import { sentence } from "./format.js";
 import { askForToken, offerToken } from "./handover.js";
 import { tabStorage } from "./storage.js";
@@ -11,6 +11,9 @@ const keyOf = (page) => `session:${new URL(page, location.href).pathname}`;
 
 const KEY = keyOf("");
 const NOTICE = "notice";
+/** In the fragment, for a gateway whose storage is not that of the page that signed out. */
+const SIGNED_OUT = "signed-out";
+const REFUSED = "refused";
 
 export const fragment = () => new URLSearchParams(location.hash.slice(1));
 
@@ -36,10 +39,10 @@ export async function signIn(admit) {
       if (!/^[!-~]+$/.test(given.token)) throw new Error("that is not a token; it begins with kst1");
       const api = new Api(given.token);
       const admitted = await admit(api, await api.get("/v1/token"), given.advertiser);
-      api.onUnauthorized = (problem) => signOut(sentence(problem.message));
+      api.onUnauthorized = (problem) => signOut(api, sentence(problem.message));
       signedIn = given;
       tabStorage.set(KEY, given);
-      byId("sign-out").onclick = () => signOut("");
+      byId("sign-out").onclick = () => signOut(api, "");
       document.body.dataset.state = "signed-in";
       return admitted;
     } catch (error) {
@@ -52,7 +55,7 @@ export async function signIn(admit) {
 /** Returns `attributes(root, advertiser)`, for a link that opens the dashboard at `root` with this page's token. */
 export function dashboardLinks(api) {
   const { token } = signedIn;
-  const tab = offerToken(token, api.gateways);
+  const tab = offerToken(() => signedIn?.token, api.gateways);
   return (root, advertiser) => {
     const href = `${root}/#${new URLSearchParams({ advertiser, tab })}`;
     if (root !== ROOT) return { href, target: "_blank", rel: "opener" };
@@ -61,12 +64,29 @@ export function dashboardLinks(api) {
   };
 }
 
+/**
+ * Loads the dashboard again, with only the `view` in its address. If this page's gateway is down, another one's
+ * opens in a new tab, since that can ask this one for the token. Resolves to whether it has opened.
+ */
+export async function openDashboard(api, view) {
+  const root = await api.liveRoot();
+  const parameters = new URLSearchParams(Object.entries(view).filter(([, value]) => value != null));
+  if (root !== ROOT) {
+    const tab = offerToken(() => signedIn?.token, api.gateways);
+    return open(`${root}/#${parameters}&tab=${tab}`) != null;
+  }
+  history.replaceState(null, "", `${location.pathname}#${parameters}`);
+  location.reload();
+  return true;
+}
+
 let linked = null;
 let signedIn = null;
 
 async function takeLink() {
   const link = fragment();
-  amendFragment({ token: null, advertiser: null, tab: null });
+  amendFragment({ token: null, advertiser: null, tab: null, [SIGNED_OUT]: null });
+  if (link.has(SIGNED_OUT)) endSessions(link.get(SIGNED_OUT) === REFUSED ? "Your token is no longer accepted." : "");
   let token = link.get("token") ?? (link.has("advertiser") ? tabStorage.get(KEY)?.token : null);
   if (link.has("tab")) token ??= await askForToken(link.get("tab"));
   const field = byId("sign-in").elements.advertiser;
@@ -92,10 +112,24 @@ function ask(message, earlier) {
   });
 }
 
-/** The next reader may be someone else. So the view leaves the address, and the token leaves both pages. */
-function signOut(notice) {
+function endSessions(notice) {
   for (const page of [".", "admin"]) tabStorage.remove(keyOf(page));
-  history.replaceState(null, "", location.pathname);
   tabStorage.set(NOTICE, notice);
-  location.reload();
+}
+
+/**
+ * The next reader may be someone else. So the view leaves the address, and the token leaves both pages. That is done
+ * at once, while the fresh page has to wait for a gateway that answers.
+ */
+async function signOut(api, notice) {
+  api.forgetToken();
+  linked = signedIn = null;
+  endSessions(notice);
+  history.replaceState(null, "", location.pathname);
+  document.title = "Kestrel";
+  document.body.dataset.state = "leaving";
+  document.body.append(element("p", { class: "card", role: "status" }, "Signed out. Waiting for a gateway…"));
+  const root = await api.liveRoot();
+  if (root === ROOT) location.reload();
+  else location.replace(`${root}${location.pathname}#${SIGNED_OUT}=${notice && REFUSED}`);
 }
