@@ -53,6 +53,7 @@ def test_a_replay_is_staged_previewed_paused_cancelled_and_activated(cluster, pa
     expect(dialog.locator("#preview-advertisers tbody td")).to_have_text(["a1", "0", "-6", "-$3.00"])
     expect(column(page, "preview-rules", 0)).to_contain_text(["block_publishers"] * 3)
     expect(column(page, "preview-rules", 2)).to_have_text(["6", "0", "0"])
+    expect(page.locator("#preview-rules")).to_contain_text("catches of whole rules, with the entries that they had")
     size = page.viewport_size
     page.set_viewport_size(PHONE["viewport"])
     expect(dialog.locator("#preview-advertisers tbody td").last).to_be_in_viewport(ratio=1)

@@ -248,5 +248,8 @@ def test_a_dead_stripe_shows_in_the_summary_and_in_its_partitions_row(start_clus
     expect(page.locator("#partitions")).to_contain_text("stripe 1024 unavailable")
     expect(page.locator("#problems")).to_contain_text("2 stripes, each: has no working leader")
     expect(page.locator("#traffic-note")).to_contain_text("one of its stripes")
+    expect(page.locator("#live-note")).to_contain_text("Only as of")
+    expect(page.locator("#live-figures.outdated #chart canvas")).to_be_visible()
+    expect(page.locator("main")).not_to_contain_text(re.compile("after=|cursor", re.IGNORECASE))
     expect(row(page, number)).to_contain_text("stripes")
     wait_until(lambda: "Likewise partition 0, stripe 2048." in cluster.cli("status").stdout, "the stripe's name")

@@ -58,6 +58,10 @@ def test_the_chart_follows_all_advertisers_and_says_when_it_cannot(cluster, visi
     expect(page.locator("#live-detail")).to_contain_text("0 impressions, exact")
     press(page.locator("#live-measures"), "Clicks")
     expect(total).to_have_text("2 clicks in the last hour")
+    page.mouse.move(0, 0)
+    buttons = page.locator("#live-measures button")
+    first, chosen, last = buttons.evaluate_all("all => all.map((each) => getComputedStyle(each).borderColor)")
+    assert first == last != chosen
     assert fits_the_screen(page) and page.locator("#chart canvas").bounding_box()["width"] > 250
 
     cluster.pause(1, 2)

@@ -6,6 +6,7 @@ import { byTypeOf } from "../advertiser/types.js";
 import { byId, element, fill, foreign } from "../shared/dom.js";
 import { count, plural, sentence } from "../shared/format.js";
 import { Table } from "../shared/table.js";
+import { plainly } from "./errors.js";
 import { COUNT_COLUMNS, events, lastMinutes } from "./tallies.js";
 
 const TOP = 100;
@@ -73,7 +74,7 @@ export class Breakdown {
         if (progress.pass > 1) fill(byId("breakdown-note"), `Reading the archive, pass ${progress.pass}…`);
       }
     } catch (error) {
-      if (!signal.aborted) this.#end(sentence(`not counted: ${error.message}`));
+      if (!signal.aborted) this.#end(sentence(`not counted: ${plainly(error)}`));
     }
   }
 

@@ -14,6 +14,7 @@ const WORDINGS = [
   // The page asks whether an order holds after any change of version, also when no answer was lost.
   [/ while the answer to this one was lost/, " at the same moment"],
   [/^etcd can't be used: .*/s, "the metadata store (etcd) can't be used; “Needs attention” says why"],
+  [/; try again, or add after=CURSOR .*|, and no replica in reach could answer from cursor .*/s, ""],
   [/\breplay_from\b/g, "“Replay from”"],
 ];
 

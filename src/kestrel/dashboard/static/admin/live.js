@@ -4,6 +4,7 @@ import { Chart } from "../advertiser/chart.js";
 import { byId, fill } from "../shared/dom.js";
 import { compact, count, sentence } from "../shared/format.js";
 import { backOff, sleep, throttled } from "../shared/pace.js";
+import { plainly } from "./errors.js";
 import { filtered } from "./tallies.js";
 
 const DRAW_MS = 200;
@@ -73,7 +74,8 @@ export class Live {
   }
 
   async #read(signal, onMessage) {
-    const query = { all: true, top: 0, advice: true, after: this.#last?.cursor };
+    // With a cursor, even that of nothing seen, a partition that is down gives its last counts, marked as stale.
+    const query = { all: true, top: 0, advice: true, after: this.#last?.cursor ?? 0 };
     let [isFirst, freshAt] = [true, performance.now()];
     for await (const message of this.#api.stream("/v1/counts/stream", query, signal)) {
       signal.throwIfAborted();
@@ -90,7 +92,7 @@ export class Live {
 
   #draw() {
     const asOf = this.#last && this.#times.second(this.#last.as_of);
-    const trouble = this.#error?.message ?? (this.#last?.stale && "a partition is not answering");
+    const trouble = this.#error ? plainly(this.#error) : this.#last?.stale && "a partition is not answering";
     byId("live-figures").hidden = !this.#last;
     byId("live-figures").classList.toggle("outdated", Boolean(trouble));
     if (!this.#last) return fill(byId("live-note"), trouble ? sentence(`not counted: ${trouble}`) : "Connecting…");

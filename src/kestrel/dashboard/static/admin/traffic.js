@@ -6,6 +6,7 @@ import { count, sentence } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { amendFragment, dashboardLinks, fragment } from "../shared/session.js";
 import { Table } from "../shared/table.js";
+import { plainly } from "./errors.js";
 import { COUNT_COLUMNS, events, lastMinutes, totalOf } from "./tallies.js";
 
 const POLL_MS = 15_000;
@@ -83,7 +84,8 @@ export class Traffic {
   }
 
   /** One dead log stops the whole count, so the last figures stay, and turn grey. */
-  #fail({ message }) {
+  #fail(error) {
+    const message = plainly(error);
     if (!this.#dated) return this.#blank(sentence(`not counted: ${message}`));
     byId("traffic-figures").classList.add("outdated");
     fill(byId("traffic-note"), `${this.#dated} ${sentence(`not up to date: ${message}`)}`);
