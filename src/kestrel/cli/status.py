@@ -18,6 +18,8 @@ from kestrel.limits import MIB
 from kestrel.words import plural
 
 _SILENT = ("down", "gone", "unknown")
+_SHOWN = {"starting": "not ready"}
+"""That state also covers a node that has run for long, while some log has no leader."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -138,7 +140,7 @@ def _print_nodes(status: Status) -> None:
         (
             (
                 node.name,
-                node.state + (", draining" if node.draining and node.state in _SILENT else ""),
+                _SHOWN.get(node.state, node.state) + (", draining" if node.draining and node.state in _SILENT else ""),
                 node.release,
                 node.machine,
                 node.url,

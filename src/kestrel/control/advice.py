@@ -31,7 +31,10 @@ _STRIPES_AT_STAKE = (
     "lost, even if they were saved earlier."
 )
 _NOTICES: dict[NodeState, tuple[str, str]] = {
-    "starting": ("starting or catching up", ""),
+    "starting": (
+        "not ready: a replica there is catching up, or the leader of some log has yet to be heard",
+        "",
+    ),
     "unknown": ("not heard from yet by this coordinator", ""),
     "drained": ("drained", "Stop {it}, and forget {it} with {remove}. Or use {it} again with {undrain}."),
     "stopped": ("drained and stopped", "Forget {it} with {remove}."),
@@ -62,7 +65,7 @@ def about_everything(
     problems = [
         *about_cluster(view, roster, others, no_coordinator),
         *about_bucket([partition.bucket for partition in partitions]),
-        *about_nodes(roster, states, view.voting(), now, awaited, view.routes.values()),
+        *about_nodes(roster, states, view.voting(), now, awaited, view.routes.values(), _stood_in_for(view)),
         *(_about_zones(log, zones) for log, zones in unused_zones.items()),
         *_about_links(cut_links),
     ]
@@ -357,6 +360,23 @@ def _log_name(log: int) -> str:
     return f"stripe {log}" if is_stripe(log) else f"partition {log}"
 
 
+def _of_slowness(record: Record, relieved: Collection[Route]) -> tuple[Severity, str, str]:
+    """A machine that has given up its logs may look well for lack of work, so that is no all-clear."""
+    machine, figures = f"machine {record.member.machine}", "The node's log has the figures."
+    moved = "".join(f"; {_log_name(route.partition)} is now led by {route.leader}" for route in relieved)
+    if slow := record.report.slow:
+        what = f"{machine} has a slow {slow}, so work moves away from it{moved}"
+        return "warning", what, f"Mend the machine, or drain it. {figures}"
+    what = f"{machine} was slow, and may still be, which shows only once it leads again{moved}"
+    return "notice", what, f"If this recurs, mend the machine or drain it. {figures}"
+
+
+def _stood_in_for(view: ClusterView) -> set[str]:
+    """The planned leaders that have handed a log over because they were slow, and have not got it back."""
+    planned = {log: plan.nodes[0] for log, plan in view.plans.items()}
+    return {route.relieved for route in view.routes.values() if route.relieved == planned.get(route.partition)}
+
+
 def about_nodes(
     roster: Roster,
     states: Mapping[str, NodeState],
@@ -364,6 +384,7 @@ def about_nodes(
     now: float,
     awaited: Collection[str] = (),
     routes: Collection[Route] = (),
+    stood_in_for: Collection[str] = (),
 ) -> list[Problem]:
     """Nodes with the same trouble share one entry, so that losing hundreds stays readable."""
     troubles: dict[tuple[Severity, str, str], list[str]] = defaultdict(list)
@@ -392,12 +413,8 @@ def about_nodes(
         if record.is_cut_from_store:
             what = "cut off from the metadata store, so it hears of no order and can take over nothing"
             troubles["warning", what, "Mend the link to etcd, and stop no other node meanwhile."].append(name)
-        if slow := record.report.slow:
-            what = f"machine {record.member.machine} has a slow {slow}, so work moves away from it"
-            what += "".join(
-                f"; {_log_name(r.partition)} is now led by {r.leader}" for r in routes if r.relieved == name
-            )
-            troubles["warning", what, "Mend the machine, or drain it. The node's log has the figures."].append(name)
+        if record.report.slow or (name in stood_in_for and record.liveness == Liveness.UP):
+            troubles[_of_slowness(record, [route for route in routes if route.relieved == name])].append(name)
         if record.failures >= _FLAPPING and now < record.suspect_until:
             troubles[
                 "notice", "failed repeatedly, so it gets no new work for now", "Check its log and network."

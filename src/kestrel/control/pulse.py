@@ -15,7 +15,8 @@ from kestrel.cluster.records import Member
 from kestrel.cluster.view import ClusterView
 from kestrel.control.lost_time import PROBE_S, WORTH_PROBING, LoopMeter
 from kestrel.control.peer_clocks import PeerClocks
-from kestrel.control.slowness import TICK_S, Comparison, Ping, Pong, Resource, Tick
+from kestrel.control.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
+from kestrel.log.pace import Pacing
 from kestrel.net.rpc import Network
 from kestrel.python import ChildrenTime, ThreadsTime
 from kestrel.resources import waited_s
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 PEERS = 6
 FIRST_CLOCKS_S = 2.0
 _CHOOSE_EVERY_S = 1.0
+_RECOVERED = "this machine is no longer slow"
 
 
 def choose_peers(me: Member, stores: Iterable[Member]) -> list[str]:
@@ -59,6 +61,7 @@ class Pulse:
         self._comparison = comparison = Comparison()
         self._clocks, self.clock_bounds, self._has_peers = PeerClocks(), ANY_TIME, False
         self._callbacks: list[Callable[[], None]] = []
+        self._has_given_up = False
         self.meter = LoopMeter(time.monotonic(), ran_s(), waited_s())
         self._own_time = OwnTime()
         self.on_pace: Callable[[], None] = lambda: None
@@ -69,6 +72,21 @@ class Pulse:
     @property
     def slow(self) -> Resource | None:
         return self._comparison.resource
+
+    def slow_for_status(self, pacings: Iterable[Pacing], now: float) -> Resource | None:
+        """Also for a while after it has given up a log, which its leader decides without a comparison."""
+        recent = (each for each in pacings if each.failed_trial(now) or now < each.gave_up_at + HOLD_S)
+        last = max(recent, key=lambda each: each.gave_up_at, default=None)
+        if last and not self._has_given_up:
+            log.warning(
+                "this machine is slow: it gave up a log when its loop lost %.0f%% of its time, and a wait took %.3f s",
+                100 * last.gave_up_with.lost,
+                last.gave_up_with.wait_s,
+            )
+        elif self._has_given_up and not (last or self.slow):
+            log.info(_RECOVERED)
+        self._has_given_up = last is not None
+        return self.slow or (Resource.PROCESSOR if last else None)
 
     @property
     def is_ailing(self) -> bool:
@@ -149,8 +167,8 @@ class Pulse:
         if self.slow != was_slow:
             if symptom := comparison.slow or comparison.lags:
                 log.warning("this machine is slow: a wait for its %s takes %.3f s, and for its peers' %.3f s", *symptom)
-            elif not self.slow:
-                log.info("this machine is no longer slow")
+            elif not (self.slow or self._has_given_up):
+                log.info(_RECOVERED)
         if self.cut_off != was_cut_off:
             log.info("this machine is %s from its peers", "cut off" if self.cut_off else "no longer cut off")
         if (self.slow, self.is_ailing, self.cut_off) != (was_slow, was_ailing, was_cut_off):

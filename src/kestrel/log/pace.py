@@ -72,6 +72,7 @@ class Pacing:
         self._excesses: dict[str, float] = {}
         """While it leads: how much more than each follower it has lately lost."""
         self.hand_back_s = HAND_BACK
+        self.gave_up_with = Pace()
         self.gave_up_at = self._handed_back_at = self._compared_at = self._trial_counts_until = -math.inf
 
     def measure(self, recent: Pace, lasting: Pace, cost: float, now: float, leads_others: bool = False) -> None:
@@ -127,7 +128,7 @@ class Pacing:
         self._handed_back_at = now
 
     def gave_up(self, led_s: float, now: float) -> None:
-        self.gave_up_at = now
+        self.gave_up_at, self.gave_up_with = now, self._lasting
         trial_s = RELAPSE_S if self._lasting.lost < MILD_LOST else ON_TRIAL_S
         if led_s < trial_s and not self.failed_trial(now):
             is_relapse = now < self._trial_counts_until + LONGEST_REMEMBERED_S
