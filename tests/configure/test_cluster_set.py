@@ -65,7 +65,8 @@ def test_a_cut_asks_first_acts_at_once_and_is_never_undone(start_cluster, tmp_pa
     def holds(cluster):
         wait_until(lambda: settings_of(cluster) == (3_600_000, 40))
         wait_until(lambda: counts(cluster, old).status == 410)
-        assert "older than retention" in rejection(cluster, old)
+        assert "older than retention" in (reason := rejection(cluster, old))
+        assert "history now reaches back" in reason and "raising retention brings no expired minute back" in reason
         name = f"late{time.time()}"
         before = impressions(cluster, now - 2)
         assert cluster.send([event(name, time=(now - 2) * 60_000)]).json()["pending"] == [0]

@@ -17,6 +17,11 @@ def make_plan(edits: list[Edit], stored_zone: str | None) -> RatesEdits:
     if len(zones) > 1:
         raise Invalid(f"{advertiser} is given the zones {' and '.join(sorted(zones))}, but a zone has no date")
     zone = next(iter(zones), None)
+    if stored_zone and zone not in (None, stored_zone) and all(edit.start for edit in edits if "tz" in edit.named):
+        raise Invalid(
+            f"a zone has no date: {zone} would replace {stored_zone} for all of {advertiser}'s time, the past too. "
+            f"If that is meant, first run `kestrel invoice rates` with only --tz {zone}"
+        )
     dated: dict[int | None, tuple[Edit, RatesEdit]] = {}
     for edit, change in zip(edits, checked, strict=True):
         start = None
