@@ -4,6 +4,7 @@ import csv
 import http.client
 import io
 import json
+import re
 import time
 from contextlib import closing
 from pathlib import Path
@@ -165,7 +166,10 @@ def test_every_query_of_the_grafana_board_works_with_a_readers_token(history: Hi
         if target["type"] == "csv":
             row = next(csv.DictReader(io.StringIO(reply.body.decode())))
         else:  # Its selector adds up each advertiser's campaigns.
-            row = (first := reply.json()["advertisers"][0]) | first["campaigns"]["c1"]
+            row = (first := reply.json()["advertisers"][0]) | first["campaigns"]["c1"] | {"state": "live"}
+            doubts = {"stale", "unknown", "unavailable_partitions"}
+            assert doubts <= reply.json().keys() & set(re.findall(r"[ \[](\w+)[ .]", target["root_selector"]))
+            assert "state" in [column["selector"] for column in target["columns"]]
         assert {column["selector"] for column in target["columns"]} <= row.keys()
     assert len(targets) >= 8
 
