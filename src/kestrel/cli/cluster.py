@@ -37,6 +37,8 @@ from kestrel.words import plural
 
 _POLL_S = 0.5
 _ACCEPT_S = 100.0
+_JOINING_S = 30.0
+"""A drain that lacks a machine waits so long for one that has just been started."""
 _SPREAD_MS = 60_000
 _ABSENT = ("down", "starting", "unknown")
 
@@ -114,15 +116,26 @@ def _drain(client: Client, args: argparse.Namespace) -> None:
         client.call("POST", f"/v1/nodes/{segment(name)}/drain")
     say(f"Draining {', '.join(names)}.")
     if args.wait:
+        hopeful_at = time.monotonic()
 
         def obstacle() -> str:
+            nonlocal hopeful_at
             status = _whole_status(client)
             states = {node.name: node.state for node in status.nodes}
             if removed := [name for name in names if name not in states]:
                 raise NotFound(f"node {removed[0]} was removed before it was seen drained; look at `kestrel status`")
             left = [f"{name} is {states[name]}" for name in names if states[name] not in ("drained", "stopped")]
             causes = [problem.what for problem in status.problems if problem.subject == "cluster"]
-            return "; ".join(left + (causes or _drain_obstacles(client, names))) if left else ""
+            obstacles = _drain_obstacles(client, names) if left and not causes else []
+            # An absent node may bring the machine or the room that is lacking. Otherwise waiting changes nothing.
+            if not obstacles or any(state in _ABSENT for state in states.values()):
+                hopeful_at = time.monotonic()
+            elif time.monotonic() >= hopeful_at + _JOINING_S:
+                raise Conflict(
+                    f"this drain can't finish: {'; '.join(obstacles)}. It stays ordered, and leaders move away. "
+                    "Add a machine and run this again, or call it off with `kestrel cluster undrain`"
+                )
+            return "; ".join(left + causes + obstacles) if left else ""
 
         _poll(obstacle, timeout_ms)
         say(f"Drained. Stop them, then run `{options.command(args, 'cluster', 'remove', *names)}`.")

@@ -169,6 +169,7 @@ def print_preview(preview: dict[str, Any], epoch: Epoch) -> None:
         *describe_types(current),
     )
     say(f"What the changed rules catch. Current traffic, since {current['from']}, has {', '.join(traffic)} and {last}.")
+    say("These are the catches of whole rules, with the entries that they had before, and not the change.")
     rows = [
         (each["rule"], among, each[key]) for each in preview["rules"] for key, among in CATCHES.items() if each[key]
     ]

@@ -27,7 +27,7 @@ from kestrel.cli.progress import Progress
 from kestrel.cli.types import describe_prices, describe_types
 from kestrel.client import AsyncClient
 from kestrel.client.transport import segment
-from kestrel.errors import Conflict, Invalid
+from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.serving.calendar import month_range, zone_named
 from kestrel.times import format_minute
 from kestrel.words import plural
@@ -110,7 +110,12 @@ async def _issue(client: AsyncClient, args: argparse.Namespace) -> int:
 
 async def _issue_one(client: AsyncClient, advertiser: str, args: argparse.Namespace) -> Json:
     if args.month:
-        return await client.invoice(advertiser, args.month, dry_run=args.dry_run, accept_missing=args.accept_missing)
+        try:
+            return await client.invoice(
+                advertiser, args.month, dry_run=args.dry_run, accept_missing=args.accept_missing
+            )
+        except Expired as error:
+            raise Expired(f"{error}: to bill the rest of the month, pass --from and --to in place of --month") from None
     zone = await rates.zone_of(client, advertiser)
     start, end = options.range_of(args, zone)
     return await client.invoice(
@@ -158,7 +163,7 @@ def _print_run(issued: list[Json], failed: list[Json], without_rates: list[str],
     if without_rates:
         examples = ", ".join(without_rates[:5])
         note(f"Not billed, for lack of rates: {plural(len(without_rates), 'advertiser')}, such as {examples}.")
-    batches.note_failures(failed, "Run this again: nobody is billed twice.")
+    batches.note_failures(failed, "Once the causes are mended, run this again: nobody is billed twice.")
 
 
 async def _credit(client: AsyncClient, args: argparse.Namespace) -> int:

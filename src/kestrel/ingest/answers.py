@@ -355,8 +355,10 @@ class RequestGroup:
         if code == Outcome.TOO_NEW:
             ahead = times.format_duration(self._context.settings.ahead_ms)
             return f"time is in the future, more than {ahead} ahead of {clock}; check the sender's clock"
-        retention = times.format_duration(self._kept_ms)
-        return f"time is older than retention, more than {retention} before {clock}; it can no longer be counted"
+        return (
+            f"time is older than retention has kept: history now reaches back {times.format_duration(self._kept_ms)} "
+            f"from {clock}; it can no longer be counted, since raising retention brings no expired minute back"
+        )
 
 
 def _count_outcomes(answer: Answer, rejected: int) -> None:

@@ -40,7 +40,6 @@ from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
 from kestrel.control.effort import IDLE, LEAST_FREE, STANDBY, Efforts, FreeCores, Saturation, Usage
 from kestrel.control.pulse import Pulse
-from kestrel.control.slowness import HOLD_S, Resource
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
 from kestrel.epochs import recounting, staging
@@ -202,13 +201,12 @@ class Node:
             *self.network.refusals[:_MOST_REFUSALS],
         )
         pacings = (each.replica.pacing for each in self.partitions.values())
-        has_given_up = any(each.failed_trial(now) or now < each.gave_up_at + HOLD_S for each in pacings)
         return NodeReport(
             ready=self.ready,
             missing_files=self.files.holdings.missing,
             partitions=partitions,
             archive=self.config.archive if Role.STORE in self.config.roles else None,
-            slow=self.pulse.slow or (Resource.PROCESSOR if has_given_up else ""),
+            slow=self.pulse.slow_for_status(pacings, now) or "",
             alarms=alarms,
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,

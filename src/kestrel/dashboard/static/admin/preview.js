@@ -8,6 +8,7 @@ import { Table, numeric } from "../shared/table.js";
 const PATIENCE_MS = 600_000;
 const AGAIN_MS = 2000;
 const CAUGHT = "What the changed rules catch";
+const WHOLE_RULES = "These are the catches of whole rules, with the entries that they had before, and not the change.";
 const AMONG = {
   history: "The replayed events",
   current: "Current traffic, under this epoch",
@@ -106,7 +107,7 @@ export async function showPreview(api, times, { epoch, replay_from: from }, over
 function showRules({ rules, current }, times, overtaken) {
   const table = element("div");
   const traffic = `Current traffic, since ${times.second(current.from)} UTC, has ${inWords([current])}. `;
-  const about = `${overtaken ? "" : traffic}An event counts for the first rule that it fails.`;
+  const about = `${overtaken ? "" : traffic}${WHOLE_RULES} An event counts for the first rule that it fails.`;
   fill(byId("preview-rules"), element("h3", {}, CAUGHT), element("p", { class: "muted" }, about), table);
   const caught = (rule) => (overtaken ? ["history"] : Object.keys(AMONG)).filter((key) => rule[key]);
   const named = (rule, { among }) => [foreign(rule), element("p", { class: "muted" }, among)];
