@@ -9,3 +9,4 @@
 - **Cost.** Senders resend all that they keep from the hole on, and `on_lost` may report events after it that still count. For a stripe's archive the hole's start is known only by its first minute, so all its stripes' receipts from then on get 409 too.
 - **Test.** `tests/simulator/test_forfeits.py`.
 - **What remains.** A block that is given up after its archives have expired loses no mark. Its events are too old to be sent again.
+  Nor does a loss that was accepted before level 8. My first version had those, so that finishing an upgrade could have made every sender resend all that it kept.

@@ -14,6 +14,8 @@ from kestrel.partition.naming import Naming
 from kestrel.partition.submit import Archived
 from kestrel.settings import Settings
 from kestrel.timeline import histories
+from kestrel.timeline.absences import Absence
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Begun, Level, encode_record
 from kestrel.timeline.stripes import Stripe
 from kestrel.timeline.timeline import Timeline
@@ -73,6 +75,15 @@ def test_marks_from_before_the_first_name_are_judged_by_their_pauses():
     kept, lost = (claim_of(grown(*steps, level=7)) for steps in ([5], [5, 20]))
     timeline = grown(5, Level(8), Begun(FIRST, 0), 100, level=7)
     assert [loss is None for loss in losses(timeline, [kept, lost, claim_of(timeline)])] == [True, False, True]
+
+
+def test_a_loss_that_was_accepted_before_the_upgrade_loses_no_mark_then():
+    timeline = grown(5, level=7)
+    claim, file = claim_of(timeline), FileRef("0/lost.parquet", "archive", 1, b"", 1, 0, 1)
+    timeline.absent[file.name] = Absence(file, 0, 1, held=(5,), accepted=True)
+    for record in Level(8), Begun(FIRST, 0):
+        timeline.apply(Entry(timeline.position + 1, 1, T, False, encode_record(record)))
+    assert len(timeline.forfeits) == 1 and losses(timeline, [claim]) == [None]
 
 
 def test_a_forgotten_history_is_taken_to_be_lost_and_raises_no_alarm(monkeypatch):

@@ -51,7 +51,7 @@ def losses(timeline: Timeline, claims: Iterable[Claim], first: int = 0) -> list[
     forfeits = [
         (index, each)
         for index, each in enumerate(timeline.forfeits)
-        if each.archive in timeline.absent and not (first and each.are_held)
+        if each.archive in timeline.absent and not (each.is_inherited or (first and each.are_held))
     ]
 
     def loss_of(claim: Claim) -> Loss | None:

@@ -76,3 +76,5 @@ class Forfeit(Struct, frozen=True, forbid_unknown_fields=True):
     """The same for each stripe that may have acknowledged some."""
     since: int = 0
     """None was acknowledged before this log time."""
+    is_inherited: bool = False
+    """It is from before level 8, and loses no mark. An upgrade must not have senders resend weeks of events."""

@@ -136,7 +136,7 @@ class Timeline(Prefix):
         if not EFFECTS[type(record)](self, record):
             return None
         if self.absent and self.level >= 8 and not self.following:
-            forfeits.note_forfeits(self)
+            forfeits.note_forfeits(self, isinstance(record, records.Level | records.Restore))
         if self.refolded == self.position and not isinstance(record, records.Opened):
             stripes.recount_all(self)  # What made the home's folds outdated did the same to the stripes' counts.
         return record

@@ -2,18 +2,21 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.absences import Absence, inside
 from kestrel.timeline.histories import Forfeit
 from kestrel.timeline.prefix import Prefix
 
 
-def note_forfeits(timeline: Prefix) -> None:
+def note_forfeits(timeline: Prefix, are_inherited: bool) -> None:
     """After any record. Giving up an archive or its block can add one, and so can archiving further held events."""
     for absence in timeline.absent.values():
         if absence.frozen:
             known = {(each.are_held, each.own) for each in timeline.forfeits if each.archive == absence.file.name}
-            timeline.forfeits += [each for each in _of(timeline, absence) if (each.are_held, each.own) not in known]
+            new = (each for each in _of(timeline, absence) if (each.are_held, each.own) not in known)
+            timeline.forfeits += [replace(each, is_inherited=are_inherited) for each in new]
 
 
 def _of(timeline: Prefix, absence: Absence) -> Iterator[Forfeit]:
