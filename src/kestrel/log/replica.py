@@ -265,6 +265,7 @@ class Replica:
         if self._meets_twin(twin := message.route):
             if isinstance(message, Append) and message.commit >= twin.start and self.commit < self.route.start:
                 # That term has the quorum, so this one has never committed anything, and never will.
+                self._remember_commit(twin.term - 1, self.commit)
                 self._follow(twin)
                 self.leader, self.candidate, self.diverged = None, None, True
             return
