@@ -16,10 +16,10 @@ from kestrel.archive import packing
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.batches import Rows
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter, pieces_of, supports_all
+from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import PLUGIN, Epoch, Schedule
 from kestrel.counting.guarded import DefinitionFailed
-from kestrel.counting.schedule import between
+from kestrel.counting.schedule import applying_from, between
 from kestrel.counting.screening import CALL_EVENTS, Hopeless
 from kestrel.counting.text import INT32, Mask
 from kestrel.errors import Invalid, KestrelError, Unavailable
@@ -96,9 +96,9 @@ class Rules:
     async def require_code(self) -> None:
         """Raises if this node lacks code that the events must pass, or can't open it."""
         timeline, pending = self._timeline, self._timeline.pending
-        live = list(pieces_of(timeline.schedule, timeline.exact_until))
+        live = list(applying_from(timeline.schedule, timeline.exact_until))
         if pending and pending.screened and pending.epoch.needs_screening():
-            live.append(pending.epoch)
+            live += pending.applying_from(timeline.closed_until)
         if (has_code := supports_all([*timeline.judging_epochs(), *live])) and not self._may_call:
             scopes = counted_live(timeline)
             failing = await self._node.workers.run("rules", retry_plugins, scopes, (), None) if scopes else []
@@ -136,7 +136,8 @@ class Rules:
     def _has_pending_code(self) -> bool:
         """A plugin may be missing here, or still loading its data. Then its epoch waits, and the counts don't."""
         try:
-            return self._timeline.pending is None or supports_all([self._timeline.pending.epoch], self._may_call)
+            pending, start = self._timeline.pending, self._timeline.closed_until
+            return pending is None or supports_all(pending.applying_from(start), self._may_call)
         except Unavailable:
             return False
 
@@ -147,7 +148,7 @@ class Rules:
 
     async def _compile_pending(self, epoch: Epoch) -> Counter | None:
         with contextlib.suppress(KestrelError, OSError):
-            if supports_all([epoch], self._may_call):
+            if supports_all(applying_from([(0, epoch)], self._timeline.closed_until), self._may_call):
                 return await self._compile([(0, epoch)])
         await asyncio.sleep(RETRY_S)
         return None

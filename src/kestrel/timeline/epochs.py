@@ -1,12 +1,13 @@
 """The epochs that a partition is on its way to: one for the open windows, and one for history."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.counting.caught import Caught
 from kestrel.counting.epoch import Epoch, Exemption
+from kestrel.counting.schedule import applying_from
 from kestrel.settings import END_OF_TIME
 
 
@@ -22,6 +23,9 @@ class Pending(Struct):
             return False
         self.epoch, self.screened = replace(self.epoch, exempt=exemptions), True
         return True
+
+    def applying_from(self, start: int) -> Iterator[Epoch]:
+        return applying_from([(0, self.epoch)], start)
 
     def exempt(self, exemptions: Iterable[Exemption]) -> None:
         self.epoch = replace(self.epoch, exempt=(*self.epoch.exempt, *exemptions))
