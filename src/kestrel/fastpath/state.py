@@ -17,14 +17,14 @@ from kestrel import levels
 from kestrel.archive.keys import NOTHING, Loaded
 from kestrel.counting.batches import Bodies, unpacked_size
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter, pieces_of, supports_all
+from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Ids, Lookup
 from kestrel.counting.opening import StillOpening
-from kestrel.counting.schedule import between
+from kestrel.counting.schedule import applying_from, between
 from kestrel.counting.screening import CALL_EVENTS
 from kestrel.counting.tallies import Tallies
 from kestrel.errors import Unavailable
@@ -727,12 +727,14 @@ class State:
         timeline, self.shortage, self.is_opening = self.timeline, "", False
         self.dropped_lists = list(timeline.dropped_lists())
         self.able = self._supports(judging := list(timeline.judging_epochs()))
-        self.able = self.able and self._supports(pieces_of(timeline.schedule, timeline.exact_until), calls=True)
+        self.able = self.able and self._supports(applying_from(timeline.schedule, timeline.exact_until), calls=True)
         plugins = {name for epoch in judging for name in (epoch.plugin, *epoch.rules.custom) if name}
         if self._plugins - plugins:
             self._plugin_dropped = timeline.position
         self._plugins = plugins
-        self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch], calls=True)
+        self.able_to_recount = (pending := timeline.pending) is None or (
+            self._supports([pending.epoch]) and self._supports(pending.applying_from(timeline.closed_until), calls=True)
+        )
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
         if timeline.pending and timeline.pending.screened and timeline.pending.epoch.needs_screening():
             self.able &= self.able_to_recount
