@@ -15,7 +15,8 @@ An invoice's write to the metadata store held only a position.
 ## Fix
 
 The store keeps the id, period and total of each advertiser's last 32 invoices (`billing/register.py`). That write goes beside the witness's, and never waits for the bucket.
-A restore copies those that its books lack, and names them. After `trust-disks` they are there already.
+A restore copies the register, and names those that its books lack. At first it copied only those, and seed 522 of the model then lost a restored invoice unnoticed.
+After `trust-disks` they are there already.
 
 While an advertiser has a lost invoice, only that same invoice can be issued, since it may have held any adjustment or credit. `cluster confirm --withdrawn` ends that.
 Holding only overlapping periods would give its adjustments twice. Releasing the hold with a plain `cluster confirm` would let the runbook's own steps bill twice.
@@ -30,4 +31,4 @@ About 250 bytes in etcd for each invoice, and at most 8 KB for an advertiser. Th
 
 ## What remains
 
-Invoices that 0.7.0 issued are not registered. If over 32 of one advertiser's are lost, only the last 32 are named. Without etcd and a bucket, nothing remembers them.
+Invoices that 0.7.0 issued, or that were restored without the old etcd, are not registered. If over 32 of one advertiser's are lost, only the last 32 are named. Without etcd and a bucket, nothing remembers them.

@@ -364,3 +364,14 @@ async def test_after_lost_disks_no_invoice_is_issued_before_the_replays_are_repe
         await acts.block(cluster, [publisher], LONG_AGO[0])
     await acts.lose_disks(cluster, left=left)
     assert (await acts.invoice(cluster, LONG_AGO))["total"] == "100.00"
+
+
+@simulated
+async def test_an_invoice_from_the_backup_is_known_to_be_lost_with_the_disks(site):
+    """Bug 1007. The restored cluster did not issue it."""
+    sent = await acts.invoice(old := await with_history(site), LONG_AGO)
+    backup = await acts.back_up(old)
+    await acts.restore(new := await acts.start_successor(site, old, backup), backup)
+    assert "lost" not in await acts.confirm(new)
+    await acts.lose_disks(new)
+    assert [each["id"] for each in (await acts.confirm(new))["lost"]] == [sent["id"]]

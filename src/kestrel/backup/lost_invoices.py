@@ -19,6 +19,7 @@ from kestrel.billing import register
 from kestrel.billing.leader import lost_among
 from kestrel.billing.register import Registered
 from kestrel.cluster import holds
+from kestrel.files.slices import in_slices
 from kestrel.meta import codec
 from kestrel.meta.batches import batches
 from kestrel.meta.store import MetaStore
@@ -31,7 +32,7 @@ if TYPE_CHECKING:
 @levels.since(8)
 @topic(0xD7340A5B)
 class InheritLost(Struct, frozen=True):
-    """Registers what the old cluster and its successors invoiced, and the restored books lack. Answered with that."""
+    """Registers what the old cluster and its successors invoiced. Answered with what the restored books lack."""
 
     partition: int
 
@@ -64,12 +65,16 @@ async def _inherit(node: Host, request: InheritLost) -> list[Registered]:
     async def read_all(meta: MetaStore) -> list[Registered]:
         return [each async for each in register.read_partition(meta, partition.number)]
 
-    found = await read_old_namespace(node, restore, partial(_in_lost_positions, partition)) or []
+    registered = await read_old_namespace(node, restore, read_all) or []
+    found = [each for each in registered if partition.timeline.has_lost(each.version)]
     for successor in (await find_successors(node, restore)).items():
         # Its positions are not this log's, so they become one that this restore has skipped.
         found += [replace(each, version=before - 1) for each in await read_namespace(node, *successor, read_all) or ()]
     lost = await _lacking(node, partition, [replace(each, inherited=True) for each in found])
-    await _write(node, {register.key_of(partition.number, each): codec.encode(each) for each in lost})
+    names = {each.id for each in lost}
+    kept = [each for each in registered if each.id not in names]  # This log may yet lose them.
+    async for some in in_slices([*kept, *lost]):
+        await _write(node, {register.key_of(partition.number, each): codec.encode(each) for each in some})
     return lost
 
 

@@ -35,6 +35,8 @@ class Story:
         self.events, self.prices, self.blocks, self.revoked, self.credits = [], [], [], [], []
         self.invoices = {}
         """By id, all that were sent to advertisers and not withdrawn."""
+        self.registered = set()
+        """The ids of those that were issued since etcd was last lost."""
         self.counted = {}
         """By invoice, how many events there were in each period that it charged."""
         self.retention_ms, self.budget = RETENTION_MS, self.draw.choice([None, None, 30, 100])
@@ -129,6 +131,7 @@ class Story:
             return await self.invoice(advertiser, (first, period[1])) if first < period[1] else None
         if issued["id"] not in self.invoices:
             self.invoices[issued["id"]] = issued
+            self.registered.add(issued["id"])
             charged = {period, *map(period_of, issued["adjustments"])}
             self.counted[issued["id"]] = {each: len(self._events_in(advertiser, each)) for each in charged}
             for each in issued["adjustments"]:
@@ -150,6 +153,7 @@ class Story:
         if is_restore := draw.random() < 0.7:
             if not (has_etcd := draw.random() < 0.6):
                 self.site.etcd.clear()
+                self.registered.clear()
             has_journal &= draw.random() < 0.85
             self.cluster = await acts.start_successor(self.site, old, backup, name, archive=has_journal)
             notes = await acts.restore(self.cluster, backup)
@@ -164,7 +168,7 @@ class Story:
             if draw.random() < 0.6:  # The operator calls off any cut.
                 await self.set_retention(200 * DAY_MS)
         else:
-            has_etcd, saved = True, {key: type(value)() for key, value in saved.items()}
+            saved = {key: type(value)() for key, value in saved.items()}
             objects.shows_page = draw.random() < 0.3
             await acts.lose_disks(old)
             self.seen["lost disks"] += 1
@@ -176,7 +180,7 @@ class Story:
             await self._repeat_rates(saved, is_restore)
         await acts.confirm(self.cluster)
         await asyncio.sleep(2)
-        await self._issue_lost_invoices(has_etcd, saved["invoices"] if not has_journal else self.invoices)
+        await self._issue_lost_invoices(saved["invoices"] if not has_journal else self.invoices)
         return is_restore
 
     async def _upset_bucket(self):
@@ -214,12 +218,12 @@ class Story:
         for name in self.credits:
             await self._credit(name)
 
-    async def _issue_lost_invoices(self, has_etcd, kept):
+    async def _issue_lost_invoices(self, kept):
         """Without etcd, the operator finds them in the company's accounts, and withdraws them."""
         held = {name for advertiser in ADVERTISERS for name in await acts.invoice_ids(self.cluster, advertiser)}
         assert held == kept.keys(), "invoices are missing"
         for name, lost in [(name, each) for name, each in self.invoices.items() if name not in held]:
-            if has_etcd:
+            if name in self.registered:
                 try:
                     again = await acts.invoice(self.cluster, period_of(lost), lost["advertiser"])
                 except (Conflict, Expired) as error:
