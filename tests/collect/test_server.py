@@ -13,9 +13,11 @@ import pytest
 
 from kestrel.collect import server
 from kestrel.collect.hits import Answer
+from kestrel.http.tls import Session
 from kestrel.net.loop import Loop
 from tests.collect.test_hits import mutated
 from tests.launch.certificates import make_certificates
+from tests.net.test_encryption import hello_of, strangers
 
 GET = b"GET /%b HTTP/1.1\r\nHost: a\r\n\r\n"
 
@@ -176,9 +178,9 @@ async def test_a_trailer_is_no_header():
     assert seen == [{b"transfer-encoding": b"chunked", b"x-forwarded-for": b"192.0.2.1"}, {b"connection": b"close"}]
 
 
-@pytest.mark.parametrize("strangers", [1, 30])
+@pytest.mark.parametrize("pipelines", [1, 30])
 @on_uvloop
-async def test_a_visitor_is_served_between_pipelined_requests(strangers):
+async def test_a_visitor_is_served_between_pipelined_requests(pipelines):
     handled = []
 
     def handle(request, exchange):
@@ -190,7 +192,7 @@ async def test_a_visitor_is_served_between_pipelined_requests(strangers):
 
     async with serving(handle=handle) as connect:
         reader, visitor = await connect()
-        for _ in range(strangers):
+        for _ in range(pipelines):
             await connect(GET % b"metrics" * 600)
         await reader.readuntil(b"\r\n\r\n")
     assert handled.index(b"/visitor") < 100
@@ -212,3 +214,39 @@ async def test_connections_that_read_no_answers_share_one_budget(monkeypatch):
             assert connect.handled < 3 * 3000
         writer.write(GET % b"visitor")
         assert await visitor.readuntil(b"</visitor>")
+
+
+@on_uvloop
+async def test_a_head_of_very_many_lines_is_refused_before_it_ends():
+    """Bugs 2261 and 2262."""
+    async with serving() as connect:
+        reader, _ = await connect(b"GET / HTTP/1.1\r\n" + b"a:\r\n" * (server.HEAD_LINES + 2))
+        assert (await rest(reader)).startswith(b"HTTP/1.1 431")
+
+
+@on_uvloop
+async def test_a_visitor_passes_a_crowd_of_handshakes(monkeypatch, tmp_path):
+    """Bug 2263."""
+
+    def slow_hello(session, received, shake_hands=Session.shake_hands):
+        if received == hello:
+            answered.append(time.sleep(0.01))
+        return shake_hands(session, received)
+
+    files, tls = make_certificates(tmp_path), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls.load_cert_chain(files["cert"], files["key"])
+    hello, answered = hello_of(trust := ssl.create_default_context(cafile=files["ca"])), []
+    monkeypatch.setattr(Session, "shake_hands", slow_hello)
+    async with serving(tls, 1000) as connect:
+        reader, visitor = await connect()
+        with contextlib.ExitStack() as stack:
+            crowd = []
+            for _ in range(6):
+                crowd += strangers(stack, visitor.get_extra_info("peername")[1], 50)
+                await asyncio.sleep(0.02)
+            for each in crowd:
+                each.send(hello)
+            await visitor.start_tls(trust, server_hostname="127.0.0.1")
+            visitor.write(GET % b"visitor")
+            await reader.readuntil(b"</visitor>")
+            assert 0 < len(answered) < len(crowd) / 2

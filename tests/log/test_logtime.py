@@ -289,7 +289,7 @@ def test_log_time_follows_a_backlog_through_a_gap():
     trio.run(11)
     for hours in range(1, 9):
         trio.watches[0].senders.hear(TRUE + hours * HOUR, trio.now(0))
-        assert trio.run(1) == {Doubt.UNCONFIRMED}
+        assert trio.run(6 if hours == 1 else 1) == {Doubt.UNCONFIRMED}  # At first, paces get time to show.
         assert trio.log_time == TRUE + hours * HOUR
 
 
@@ -344,3 +344,21 @@ def test_one_fast_sender_closes_nothing_under_wrong_clocks(is_beside_others):
         if is_beside_others or second % 100 == 99:
             assert offer(trio, trio.true) or second <= 10
         assert trio.log_time <= trio.true
+
+
+@pytest.mark.parametrize("resends", [False, True])
+@pytest.mark.parametrize("begins_s", [0, 60])
+@pytest.mark.parametrize("fast_ms", [200_000, 840_000])
+def test_a_fast_senders_trail_closes_nothing_once_the_right_time_has_reached_it(fast_ms, begins_s, resends):
+    """Bug 2260. The senders may also come only after the probation."""
+    trio, refused = Trio(has_client=False), []
+    trio.wall = [3 * HOUR] * 3
+    trio.watches = [ClockMonitor(trio.now(index)) for index in range(3)]
+    trio.run(begins_s)
+    for second in range(fast_ms // 1000 + 60):
+        trio.run(1)
+        assert offer(trio, trio.true) or second <= 10
+        refused.append(trio.true + fast_ms)
+        for time in refused[:: max(1, len(refused) // 100)] if resends and second % 10 == 0 else ():
+            offer(trio, time)
+        assert not offer(trio, refused[-1]) and trio.log_time <= trio.true

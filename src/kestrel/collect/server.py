@@ -10,13 +10,16 @@ from contextlib import suppress
 from email.utils import formatdate
 from http import HTTPStatus
 from typing import cast
+from weakref import WeakKeyDictionary
 
 import httptools
 
 from kestrel.collect.hits import Answer, Request, text_answer
+from kestrel.http.handshakes import Handshakes
+from kestrel.http.tls import READ_BYTES, Session
 from kestrel.limits import KIB, MIB
 
-HEAD_BYTES = 32 * KIB
+HEAD_BYTES, HEAD_LINES = 32 * KIB, 200
 BODY_BYTES = 64 * KIB
 """What `sendBeacon` can send. Bodies are read and dropped."""
 REQUEST_S = 10.0
@@ -27,12 +30,16 @@ PIPELINED = 64
 """A connection is not read while this many of its requests wait for their answers."""
 CONNECTIONS = 16_000
 BACKLOG_BYTES = 32 * MIB
-"""Of all connections' unparsed requests and unread answers. Beyond it, those that have had some for longest end."""
+"""Of all connections' unfinished requests and unread answers. Beyond it, those that have had some for longest end."""
 _SLICE_BYTES = 2 * KIB
 """The parser is fed this much at a time, and limits are checked in between."""
 _ACCEPTS_IN_A_ROW = 64
+_HANDSHAKES_SHARE = 0.9
+"""Of the loop's time. Most visitors come for one hit, so handshakes are most of a collector's work."""
 _PIPELINES_S = 0.002
 """Of each turn of the loop, all pipelined requests together get this long."""
+_LINE_BYTES = 100
+"""About what Python adds to each line of a head."""
 _NOTHING = memoryview(b"")
 _STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n".encode() for each in HTTPStatus}
 _COMMON = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
@@ -56,8 +63,9 @@ class Exchange:
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, server: "Server", client: socket.socket, peer: str) -> None:
-        self.server, self._socket, self._peer = server, client, peer
+    def __init__(self, server: "Server", client: socket.socket, peer: str, tls: Session | None, first: bytes) -> None:
+        """`first` is what came behind the handshake."""
+        self.server, self._socket, self._peer, self._tls = server, client, peer, tls
         self.deadline = server.now + REQUEST_S
         self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
         """None once no more requests are taken."""
@@ -66,10 +74,10 @@ class Connection(asyncio.Protocol):
         self._unhandled: deque[tuple[Request, Exchange]] = deque()
         self._has_turn = True
         """A read's first request is handled at once. Those behind it take turns with other connections'."""
-        self._unread = _NOTHING
-        self._read_bytes = 0
+        self._unread, self._lines = memoryview(first), 0
+        self._read_bytes = len(first)
         """Of the read that `_unread` is the rest of, and keeps in memory."""
-        self._target = b""
+        self._target, self._head_bytes = b"", 0
         self._headers: dict[bytes, bytes] = {}
         self._room, self._is_in_body = HEAD_BYTES, False
         self._is_between_requests = self._is_advancing = self._is_paused = self._is_blocked = self._has_ended = False
@@ -93,18 +101,25 @@ class Connection(asyncio.Protocol):
         if self._transport:
             self._transport.abort()
         else:
-            with suppress(OSError):  # This ends its handshake.
+            with suppress(OSError):
                 self._socket.shutdown(socket.SHUT_RDWR)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(16 * KIB)
+        self.advance()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._parser = None
         self.server.forget(self)
 
     def data_received(self, data: bytes) -> None:
+        if tls := self._tls:
+            try:
+                data = b"".join(tls.decrypt(data[at : at + READ_BYTES]) for at in range(0, len(data), READ_BYTES))
+            except OSError:
+                self.drop()
+                return
         if self._parser:
             self._unread = memoryview(bytes(self._unread) + data if self._unread else data)
             self._read_bytes = len(self._unread)
@@ -112,10 +127,10 @@ class Connection(asyncio.Protocol):
             self.advance()
 
     def eof_received(self) -> bool:
-        """A client may close its half and still read the answers. TLS has no such half."""
+        """A client may close its half and still read the answers."""
         self._has_ended = True
         self.advance()
-        return self.server.tls is None
+        return True
 
     def pause_writing(self) -> None:
         self._is_blocked = True
@@ -131,7 +146,8 @@ class Connection(asyncio.Protocol):
         self._is_advancing, exchanges = True, self._exchanges
         while not transport.is_closing():
             if exchanges and exchanges[0].response:
-                transport.write(exchanges.popleft().response)
+                response = exchanges.popleft().response
+                transport.write(self._tls.encrypt(response) if self._tls else response)
             elif self._unhandled and self._has_turn:
                 self._has_turn = False
                 self.server.handle(*self._unhandled.popleft())
@@ -148,11 +164,14 @@ class Connection(asyncio.Protocol):
         return len(self._exchanges) < PIPELINED and not (self._unhandled or self._is_blocked)
 
     def _pace(self, transport: asyncio.Transport) -> None:
-        self.server.note_backlog(self, self._read_bytes * bool(self._unread) + transport.get_write_buffer_size())
+        held = self._read_bytes * bool(self._unread) + self._head_bytes + transport.get_write_buffer_size()
+        self.server.note_backlog(self, held)
         if transport.is_closing():
             return
         if self._parser is None or (self._has_ended and not self._unread):
             if not self._exchanges:
+                if self._tls and not transport.get_write_buffer_size():  # The closing alert must not pass an answer.
+                    self._tls.end()
                 transport.close()
         elif self._is_paused != bool(self._unread) and not self._has_ended:
             self._is_paused = not self._is_paused
@@ -182,11 +201,16 @@ class Connection(asyncio.Protocol):
 
     def on_url(self, part: bytes) -> None:
         self._target += part
+        self._head_bytes += len(part)
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        self._lines += 1
+        if self._lines > HEAD_LINES:
+            self._refuse(431, "the request has too many lines")
+            return
         if self._is_in_body:
             return  # A trailer. A proxy passes it on unchecked, so it could name any address: RFC 9110, 6.5.1.
-        name = name.lower()
+        name, self._head_bytes = name.lower(), self._head_bytes + len(name) + len(value) + _LINE_BYTES
         self._headers[name] = self._headers[name] + b"," + value if name in self._headers else value
 
     def on_headers_complete(self) -> None:
@@ -196,7 +220,7 @@ class Connection(asyncio.Protocol):
         if (parser := self._parser) is None:
             return
         request = Request(parser.get_method(), self._target, self._headers, self._peer)
-        self._target, self._headers = b"", {}
+        self._target, self._headers, self._head_bytes, self._lines = b"", {}, 0, 0
         self._room, self._is_in_body = HEAD_BYTES, False
         self._is_between_requests, self.deadline = True, self.server.now + IDLE_S
         self.server.note_use(self)
@@ -216,7 +240,12 @@ class Server:
         most_connections: int = CONNECTIONS,
     ) -> None:
         """`handle` answers each exchange, at once or later."""
-        self.tls, self.handle = tls, handle
+        self.handle = handle
+        self._handshakes: list[Handshakes] = []
+        """Under each certificate that still has some. The last is the current one."""
+        self._peers = WeakKeyDictionary[socket.socket, str]()
+        """As `accept` gave them. A socket that has been reset no longer knows, but may still hold a hit."""
+        self.use(tls)
         self._listener, self._most_connections = listener, most_connections
         self._connections: OrderedDict[Connection, None] = OrderedDict()
         """The one whose last request is oldest comes first."""
@@ -228,6 +257,11 @@ class Server:
         self._opening: set[asyncio.Task[None]] = set()
         self._read_clocks()
 
+    def use(self, tls: ssl.SSLContext | None) -> None:
+        """For new connections."""
+        if tls:
+            self._handshakes.append(Handshakes(tls, self._adopt, lambda: False, REQUEST_S, _HANDSHAKES_SHARE))
+
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
         self._listener.setblocking(False)
@@ -236,11 +270,16 @@ class Server:
                 loop.add_reader(self._listener.fileno(), self._accept)
                 await asyncio.sleep(1)
                 self._read_clocks()
+                for handshakes in self._handshakes:
+                    handshakes.drop_overdue(self.now)
+                self._handshakes[:-1] = filter(len, self._handshakes[:-1])
                 for connection in [each for each in self._connections if each.deadline < self.now]:
                     if not connection.is_waiting_for_answer:
                         connection.drop()
         finally:
             loop.remove_reader(self._listener.fileno())
+            for handshakes in self._handshakes:
+                handshakes.close()
 
     def close(self) -> None:
         """Takes no more requests. Each connection ends once it has its answers."""
@@ -296,16 +335,23 @@ class Server:
             except OSError:  # The system is out of descriptors or memory. `run` tries again within a second.
                 asyncio.get_running_loop().remove_reader(self._listener.fileno())
                 return
-            if len(self._connections) >= self._most_connections:
-                next(iter(self._connections)).drop()
-            connection = Connection(self, client, peer.removeprefix("::ffff:") if "." in peer else peer)
-            self._connections[connection] = None
-            self._opening.add(task := asyncio.create_task(self._open(connection, client)))
-            task.add_done_callback(self._opening.discard)
+            if len(self._connections) + (shaking := sum(map(len, self._handshakes))) >= self._most_connections:
+                if shaking > len(self._connections):
+                    next(filter(len, self._handshakes)).drop_oldest()
+                else:
+                    next(iter(self._connections)).drop()
+            self._peers[client] = peer.removeprefix("::ffff:") if "." in peer else peer
+            self._handshakes[-1].add(client) if self._handshakes else self._adopt(client, b"", None)
+
+    def _adopt(self, client: socket.socket, first: bytes, tls: Session | None) -> None:
+        connection = Connection(self, client, self._peers.pop(client), tls, first)
+        self._connections[connection] = None
+        self._opening.add(task := asyncio.create_task(self._open(connection, client)))
+        task.add_done_callback(self._opening.discard)
 
     async def _open(self, connection: Connection, client: socket.socket) -> None:
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, client, ssl=self.tls)
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, client)
         except OSError:
             connection.connection_lost(None)
             client.close()

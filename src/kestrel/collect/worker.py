@@ -134,7 +134,8 @@ class Worker:
 
     def _reload(self, server: Server) -> None:
         try:
-            self._links.keys, server.tls = read_keys(self._config.key_file), self._config.tls()
+            self._links.keys, tls = read_keys(self._config.key_file), self._config.tls()
+            server.use(tls)
         except (Invalid, OSError) as error:
             log.error("keeping the earlier keys and certificate: %s", error)
 

@@ -56,14 +56,14 @@ class _Handshake:
 class _Budget:
     """Time that some handshakes may take."""
 
-    def __init__(self) -> None:
-        self.rest_until, self._saved_s, self._counted_at = 0.0, BURST_S, 0.0
+    def __init__(self, most: float) -> None:
+        self.rest_until, self._saved_s, self._counted_at, self._most = 0.0, BURST_S, 0.0, most
 
     def spend(self, seconds: float, share: float, began: float, now: float) -> None:
         seconds = min(seconds, 4 * SLICE_S)  # A longer slice held a pause of the process.
         self.save(BURST_S, share, now)
         self._saved_s -= seconds
-        self.rest_until = max(max(self.rest_until, began) + seconds / SHARE, now - self._saved_s / share)
+        self.rest_until = max(max(self.rest_until, began) + seconds / self._most, now - self._saved_s / share)
 
     def save(self, most_s: float, share: float, now: float) -> None:
         self._saved_s, self._counted_at = min(most_s, self._saved_s + share * (now - self._counted_at)), now
@@ -83,8 +83,9 @@ class Handshakes:
         adopt: Adopt,
         is_overloaded: Callable[[], bool],
         patience_s: float | None = None,
+        share: float | None = None,
     ) -> None:
-        self._patience_s = patience_s or limits.SLOW_REQUEST_S
+        self._patience_s, self._usual_share = patience_s or limits.SLOW_REQUEST_S, share or SHARE
         self._key_exchange, self._adopt, self._is_overloaded = KeyExchange(context), adopt, is_overloaded
         for each in self._key_exchange.costs_s:
             prepare(each)
@@ -94,7 +95,7 @@ class Handshakes:
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
         self._timer: asyncio.Handle | None = None
-        self._budget, self._light_budget = _Budget(), _Budget()
+        self._budget, self._light_budget = _Budget(self._usual_share), _Budget(self._usual_share)
         self._is_oldests_turn = self._is_lights_turn = False
 
     def __len__(self) -> int:
@@ -144,7 +145,7 @@ class Handshakes:
         return (self._light_budget if self._new.has_light() else self._budget).rest_until
 
     def _share(self) -> float:
-        return SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE
+        return SHARE_IN_OVERLOAD if self._is_overloaded() else self._usual_share
 
     def _serve(self) -> None:
         now = began = time.monotonic()

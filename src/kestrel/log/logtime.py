@@ -30,6 +30,8 @@ BAND_MS = 3000
 """An event hides only the earlier ones of its band, so a misdated one can't hide the live ones for long."""
 CROWD_STEP_MS = 10_000
 """Events that are no further apart than this, or than a quarter of `ahead`, follow each other closely."""
+CROWD_FRESH_S = 20.0
+"""Only times that were new so lately are a crowd's. A fast sender's refused events leave a trail without holes too."""
 SENDERS_HEEDED_S = 3600.0
 """A sender's clock can be wrong too, so senders contradict the nodes' clocks no longer than this."""
 HEARSAY_S = 5.0
@@ -158,6 +160,11 @@ class _Pace(NamedTuple):
     first_ms: int
     since: float
     """When the event of `first_ms` arrived, with which the newer ones have kept pace."""
+    heard: float
+    """When that of `newest_ms` first did."""
+
+    def is_fresh(self, now: Now) -> bool:
+        return now.monotonic - self.heard <= CROWD_FRESH_S
 
     def is_kept_by(self, time_ms: int, now: Now) -> bool:
         return abs(time_ms - self.first_ms - 1000 * (now.monotonic - self.since)) <= 500 * SENDERS_WATCHED_S
@@ -188,6 +195,8 @@ class Senders:
         """By band of events' times."""
         self._clocks: dict[tuple[int, float], tuple[int, float]] = {}
         """For each pace that counts as a clock, by its beginning: the time that it shows, and until when it counts."""
+        self._first: tuple[int, float] | None = None
+        """The first time that it heard, which stands in for a clock until paces have had time to show."""
         self._followed_ms = self._others_ms = 0
         self._others_differed_at = self._missed_at = float("-inf")
 
@@ -197,21 +206,26 @@ class Senders:
         return now.wall_ms + LEAP_MS
 
     def hear(self, time_ms: int, now: Now) -> None:
-        band = time_ms // BAND_MS
-        if time_ms > self.horizon(now) or (band in self._paces and time_ms <= self._paces[band].newest_ms):
+        known = self._paces.get(band := time_ms // BAND_MS)
+        is_hidden = known is not None and time_ms <= known.newest_ms
+        if time_ms > self.horizon(now) or (known and is_hidden and known.is_fresh(now)):
             return
         if now.monotonic < self._until:
-            self._note_pace(time_ms, band, now)
+            self._note_pace(time_ms, band, is_hidden, now)
+        self._first = self._first or (time_ms, now.monotonic + 2 * SENDERS_WATCHED_S)
         self.newest_ms = max(self.newest_ms, time_ms)
 
-    def _note_pace(self, time_ms: int, band: int, now: Now) -> None:
+    def _note_pace(self, time_ms: int, band: int, is_hidden: bool, now: Now) -> None:
         earlier = map(self._paces.get, range(band - int(1000 * SENDERS_SILENT_S) // BAND_MS, band + 1))
         pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
+        if is_hidden and not pace:  # It is an old event, sent again.
+            return
         if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
             silent_s = SENDERS_SILENT_S if time_ms > self.newest_ms else HIDDEN_SILENT_S
             _, until = self._clocks.get(beginning := (pace.first_ms, pace.since), (0, 0.0))
             self._clocks[beginning] = time_ms, max(until, now.monotonic + silent_s)
-        self._paces[band] = pace._replace(newest_ms=time_ms) if pace else _Pace(time_ms, time_ms, now.monotonic)
+        first_ms, since = (pace.first_ms, pace.since) if pace else (time_ms, now.monotonic)
+        self._paces[band] = _Pace(time_ms, first_ms, since, now.monotonic)
 
     def _earliest_clock(self, now: Now) -> int:
         """0 if no events keep pace."""
@@ -236,15 +250,17 @@ class Senders:
     def follow(self, log_time: int, now: Now) -> int:
         """How far the events take log time. A sender that keeps its order might otherwise never get to the present."""
         own, limit = self._earliest_clock(now), self._others_ms + HEARSAY_SLACK_MS
+        if not own and self._first and now.monotonic < self._first[1]:
+            own = self._first[0]
         oldest = log_time - 1000 * SENDERS_SILENT_S
         self._paces = {band: each for band, each in self._paces.items() if each.newest_ms >= oldest}
-        heard = sorted(each.newest_ms for each in self._paces.values() if each.newest_ms > log_time)
+        ahead = sorted(each for each in self._paces.values() if each.newest_ms > log_time)
         if self.others_contradict(now) and not 0 < own <= limit:
-            own = max([log_time, *(time for time in heard if time <= limit)])
+            own = max([log_time, *(each.newest_ms for each in ahead if each.newest_ms <= limit)])
         # Events that follow each other closely are a crowd's, if they lead more than two steps past the clock.
         shown, step_ms = max(log_time, own or self.newest_ms), max(self.ahead_ms // 4, CROWD_STEP_MS)
         reached = max(shown, self._followed_ms)
-        for time in heard:
+        for time in (each.newest_ms for each in ahead if each.is_fresh(now)):
             reached = time if reached < time <= reached + step_ms else reached
         if reached > own + 2 * step_ms:
             self._followed_ms = reached
