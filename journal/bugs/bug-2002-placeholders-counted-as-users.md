@@ -12,3 +12,6 @@
 **Cost.** One look-up of three names for each impression. It was not timed.
 
 **Test.** `test_a_placeholder_is_a_user_only_in_minutes_whose_definition_says_so` in `tests/network/test_sums.py`.
+
+**Bug 2264: the first fix missed new clusters.** A log's epoch 1 always names version 1, since without rules that made no difference. My test set the schedule by hand, and the script ordered an epoch first.
+A second tester found it. A breakdown now gives epoch 1 the cluster's version. `test_a_placeholder_is_no_user_on_a_new_cluster` in `tests/breakdown/test_on_a_cluster.py` shows it.

@@ -20,6 +20,7 @@ from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Rules
 from tests.breakdown import plain
 from tests.cluster import Cluster, event, wait_until
+from tests.serving.reading import MINUTE, ok
 
 MINUTE_MS = 60_000
 ADVERTISERS = [f"a{number}" for number in range(8)]
@@ -214,3 +215,12 @@ def test_it_goes_on_past_a_node_that_is_paused_or_dead(history: History) -> None
     cluster.wait_healthy()
     cluster.kill(2)
     assert rows_of(ask(cluster, query, node=0)) == right
+
+
+def test_a_placeholder_is_no_user_on_a_new_cluster(start_cluster) -> None:
+    """Bug 2264."""
+    cluster, minute = start_cluster("--partitions", "1"), this_minute() - 60 * MINUTE
+    users = "ann", "bob", "null", "undefined"
+    save(cluster, [event(user, type="impression", user=user, time=minute) for user in users])
+    query = {"by": "campaign", "distinct": "user", "from": minute, "to": minute + MINUTE}
+    assert ok(cluster.get("/v1/breakdown", query))["users"] == 2

@@ -79,7 +79,9 @@ async def plan(node: Host, request: AskPlan) -> Plan:
     # An exact minute's saved events are all archived: a late one is only pending until it is.
     whole = end <= timeline.exact_until or not partition.state.unarchived_events
     snapshot = _snapshot(timeline, question, timeline.as_of if whole else timeline.archived_time)
-    schedule = between(timeline.schedule, start, end)
+    # Epoch 1 has no rules, so logs leave out its version of the definition. That still decides who is a user.
+    first = Epoch(1, definition=node.view.cluster.definition)
+    schedule = [(at, first if each == Epoch(1) else each) for at, each in between(timeline.schedule, start, end)]
     tasks = tasks_of(timeline, start, end, question.counts_users)
     return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks, viewed(timeline.schedule, start, end))
 
