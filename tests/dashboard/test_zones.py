@@ -13,7 +13,7 @@ from tests.dashboard.pages import DAY, Dashboard, events, save, set_rates
 
 OTHER_RULES = """{
   const Format = Intl.DateTimeFormat;
-  const known = { "America/Vancouver": "America/Denver", "Etc/GMT+5": "Unknown/Zone" };
+  const known = { "America/Vancouver": "America/Lima", "Etc/GMT+5": "Unknown/Zone" };
   Intl.DateTimeFormat = function (locale, options) {
     return new Format(locale, { ...options, timeZone: known[options?.timeZone] ?? options?.timeZone });
   };
