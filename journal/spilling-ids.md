@@ -31,13 +31,13 @@ CPU time for each of 8 million ids, in three turns on a crowded machine. The spi
 | A live fold that spills | 85, 79, 93 | 49, 44, 62 | | 3.3 |
 | The slow path's | 100, 87, 108 | 202, 154, 204 | 88, 58, 73 | 3.3 |
 
-Three nodes with default settings and the sizing guide's memory, with half of the events in one advertiser. The caps were imitated. Every count was right in each new run, and no process was killed.
+Three nodes with default settings and the sizing guide's memory, with half of the events in one advertiser. The caps were imitated. In these runs every count was right, and no process was killed for memory. Two further runs [failed for lack of CPU](bugs/bug-2090-a-backlog-wedges-memory.md#what-remains).
 
 | Backlog | Memory, MiB | 0.7.0 | Now |
 |---|---|---|---|
-| 15 minutes at 50,000 events/s: 45 million | 1,706 | Stuck | Saved in 110 s. The most memory seen was 1,393 MiB, and the longest wait of a closing 10 s. |
-| 2 hours at 6,000 events/s: 43 million | 1,105 | Not run | Saved in 100 s; 843 MiB; 13 s |
-| The first, on three stripes and disks of 4,200 MiB, with the leader killed twice | 1,706 | Not run | Saved in 145 s; 1,434 MiB; 51 s |
+| 15 minutes at 50,000 events/s: 45 million | 1,706 | Stuck | Saved in about 105 s. The most memory seen was 1,393 MiB, and the longest wait of a closing 10 s. |
+| 2 hours at 6,000 events/s: 43 million | 1,105 | Not run | Saved in about 100 s; 843 MiB; 13 s |
+| The first, on three stripes and disks of 4,200 MiB, with the leader killed twice | 1,706 | Not run | Saved in about 140 s; 1,434 MiB; 51 s |
 
 Those figures were sampled every 10 s.
 

@@ -29,6 +29,12 @@ The others compare verdicts with a plain dictionary and counts with a recount, a
 
 ## What remains
 
+**The script held in two runs, and failed in two.** Both failures came while other work kept the 32-core machine at a load of 90 to 175, and closings then waited over 240 s.
+In the first no step was killed, and four times the memory did not end the backlog within 200 s. Only its last line was kept.
+I watched the second. The busy step worker got 0.4 of a core, and hardly ever waited for the disk. The partition changed its leader 27 times in ten minutes, 26 of them for a machine that seemed slow.
+Each change drops the steps under way, and the new leader's worker must first rebuild its fold. Windows still closed now and then, but the backlog did not shrink.
+So a backlog does not drain on machines that are that short of CPU. Those handovers look like bugs 1592 and 1702, which this fix doesn't touch.
+
 - Filters stay in memory, at 3.25 bytes for each id of the remembered minutes. The sizing guide covers that at the rate that it was planned for.
 - Ids under a plugin's own identity are never spilled, nor are those that a resize holds while it loads them.
 - A node that is short of both memory and disk can't spill. It refuses events as before, and status names both causes.

@@ -27,7 +27,7 @@ Steps and copies then took the last byte, and freeing the log needs a write. A f
 | Carry entries forward at any gain | It needs room for a file's live entries, which a stuck disk lacks. |
 | Delete a file before its checkpoint is synced | If all three nodes did so and crashed, the records since the last checkpoint would be gone. |
 | Punch whole frames, headers too | Recovery could not tell that from damage, and would doubt any log that had been idle since. |
-| Call the disk full sooner | Leaders hand over when their disk is full. With 0.7.0 the script's runs reached about 60 terms, and a run of the new code 16. |
+| Call the disk full sooner | Leaders hand over when their disk is full. With 0.7.0 the script's runs reached 57 to 89 terms, and a run of the new code 16. |
 
 ## Cost
 
