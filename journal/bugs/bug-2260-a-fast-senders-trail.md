@@ -7,7 +7,8 @@
 **Cause.** Refused times were remembered until log time passed them, so a steady fast sender left a trail without holes. When the right time reached its start, log time walked all of it.
 My test had an offset of an hour and ran for five minutes, so it never got there.
 
-**Fix.** Only times that were new in the last 20 s count as a crowd's. An event that is sent again doesn't make its time new. One that keeps a pace does, or the trail would hide the live events that pass through it.
+**Fix.** Only times that were new in the last 20 s count as a crowd's. An event that is sent again doesn't make its time new. An old time hides no event that keeps a pace, or the live events would fall silent as they passed through the trail.
+My first try let a resent event continue the live pace, which put log time a second ahead. The simulator caught that.
 
 **A second route,** which 0.7.0 has too: senders that came only after the probation had no pace for 3 s, and log time leapt to the newest event. Now the first time that is heard stands in for a clock during 6 s.
 

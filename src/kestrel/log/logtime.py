@@ -207,25 +207,26 @@ class Senders:
 
     def hear(self, time_ms: int, now: Now) -> None:
         known = self._paces.get(band := time_ms // BAND_MS)
-        is_hidden = known is not None and time_ms <= known.newest_ms
-        if time_ms > self.horizon(now) or (known and is_hidden and known.is_fresh(now)):
+        hider = known if known and time_ms <= known.newest_ms else None
+        if time_ms > self.horizon(now) or (hider and (hider.is_fresh(now) or time_ms == hider.newest_ms)):
             return
         if now.monotonic < self._until:
-            self._note_pace(time_ms, band, is_hidden, now)
+            self._note_pace(time_ms, band, hider, now)
         self._first = self._first or (time_ms, now.monotonic + 2 * SENDERS_WATCHED_S)
         self.newest_ms = max(self.newest_ms, time_ms)
 
-    def _note_pace(self, time_ms: int, band: int, is_hidden: bool, now: Now) -> None:
+    def _note_pace(self, time_ms: int, band: int, hider: _Pace | None, now: Now) -> None:
         earlier = map(self._paces.get, range(band - int(1000 * SENDERS_SILENT_S) // BAND_MS, band + 1))
         pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
-        if is_hidden and not pace:  # It is an old event, sent again.
+        if hider and not pace:  # It is an old event, sent again.
             return
         if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
             silent_s = SENDERS_SILENT_S if time_ms > self.newest_ms else HIDDEN_SILENT_S
             _, until = self._clocks.get(beginning := (pace.first_ms, pace.since), (0, 0.0))
             self._clocks[beginning] = time_ms, max(until, now.monotonic + silent_s)
         first_ms, since = (pace.first_ms, pace.since) if pace else (time_ms, now.monotonic)
-        self._paces[band] = _Pace(time_ms, first_ms, since, now.monotonic)
+        newest_ms, heard = (hider.newest_ms, hider.heard) if hider else (time_ms, now.monotonic)
+        self._paces[band] = _Pace(newest_ms, first_ms, since, heard)
 
     def _earliest_clock(self, now: Now) -> int:
         """0 if no events keep pace."""
