@@ -14,6 +14,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Not being able to read is not damage](failed-reads.md)
 - [A witness for the log, and proof of a clean stop](witness.md)
 - [Senders as witnesses: bugs 12, 566 and 1001](marks.md)
+- [Named histories: one judge for marks, receipts and gateways](named-histories.md)
 - [A home that went back unnoticed](a-home-that-went-back-unnoticed.md)
 - [Clocks that jump](clocks.md)
 - [Restarting all nodes](restarts.md)
@@ -32,6 +33,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Decoding, remembering ids and tallying](counting.md)
 - [The first counting fix](addresses-as-logged.md)
 - [Ids on disk](ids-on-disk.md)
+- [Spilling ids](spilling-ids.md)
 - [Which loops stay in C](kernels.md)
 - [Folds on cold caches](cold-folds.md)
 - [Lighter loops: standbys' folds, and messages between nodes](lighter-loops.md)
@@ -73,6 +75,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Result blocks](blocks.md)
 - [History in a bucket](bucket.md)
 - [What counts as evidence from a bucket, and from etcd](bucket-evidence.md)
+- [Keeping the bucket's journal whole](keeping-the-journal-whole.md)
 - [Deleting objects only at retention](keeping-merged-objects.md)
 - [Going on without a file](lost-files.md)
 - [Giving a file up deletes nothing (bug 199)](giving-up-deletes-nothing.md)
@@ -269,3 +272,4 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [The clients' record, checked for 0.6.0](record-check-of-0.6.0.md)
 - [Trying the manual from a fresh clone](trying-the-manual.md)
 - [The manual of 0.7.0, tried by a newcomer](the-manual-tried-0.7.0.md)
+- [Twenty contradictions in the manual](contradictions-in-the-manual.md)
