@@ -67,4 +67,4 @@ An import of 500,000 events for 200 advertisers, with a sum, into one local clus
 | Avro | 58, 65, 55 | 55, 52, 49 |
 | Protobuf | 84, 80, 74 | 74, 62, 63 |
 
-Two runs with `--map`, one of each release, ended without a figure while the load passed 150. They were not repeated.
+The same benchmark with `--map` never ended, which showed [bug 2380](bugs/bug-2380-address-taken-for-a-number.md). Once that was fixed, one run gave 70, against 79 and 80 for 0.7.0.

@@ -14,7 +14,8 @@ from kestrel.loading.messages import to_events
 EVENT = {"id": "e", "type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
 COMPARED = "id", "advertiser", "campaign", "user", "ip", "publisher", "server"
 RESPELLED = ["1.23457E+18", "1,23457E+18", "4711.0", "4711.00", "4711,00", "4,711", "4.711", "4,711.00", "1.234.567"]
-SOUND = ["4711", "1.5", "192.168.100.200", "1234567890.1500000000", "1e5", "v2.0"]
+RESPELLED += ["4.711,00", "4\u2019711"]
+SOUND = ["4711", "1.5", "192.168.100.200", "7.155.112.0", "10.100.0.0", "1234567890.1500000000", "1e5", "v2.0"]
 
 
 @pytest.fixture

@@ -18,9 +18,9 @@ ADVICE = "pass --clean to clean it, or --verbatim if the same events also reach 
 REWRITTEN = "looks like a number that a spreadsheet rewrote; export the column as text, or pass --verbatim"
 ROUNDED = r"-?\d[.,]\d+[Ee]\+?\d+|-?\d[Ee]\+\d+"
 """1.23457E+18 would merge different names."""
-RESPELLED = (
-    ROUNDED + r"|-?\d+[.,]0+|[1-9]\d?\d?(?:(?:\.\d{3}){1,2}|(?:[, '" + "\u00a0\u202f\u2019" + r"]\d{3})+)(?:[.,]0+)?"
-)
+_GROUPS = r"(?:\.\d{3}){1,2}(?:,0+)?|(?:,\d{3})+(?:\.0+)?|(?:[ '\x{a0}\x{202f}\x{2019}]\d{3})+(?:[.,]0+)?"
+"""Never three points, which make an address."""
+RESPELLED = rf"{ROUNDED}|-?\d+[.,]0+|[1-9]\d?\d?(?:{_GROUPS})"
 """And 4711.00 or 4,711 would be another name than 4711."""
 
 
