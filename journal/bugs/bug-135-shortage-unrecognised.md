@@ -48,3 +48,6 @@ If only the archiving workers of all replicas are short, nothing is restarted, a
 
 **Tests.** `tests/simulator/test_rules_that_come_to_fail.py`. One of them shows that the checker sees the wrong counts under an epoch that is not strict.
 The simulator's rule now also raises on some events, so every seed with a custom rule checks that each path has its reports.
+
+**A mistake on the way.** `strict` first had the default false. Orders and books encode epochs whole, so a node of 0.7.0 refused an order that a new node had written during an upgrade.
+The upgrade test with mixed releases found that. The field is now unset unless it is true.

@@ -5,10 +5,12 @@ import os
 import time
 from pathlib import Path
 
+import msgspec
 import pyarrow as pa
 import pytest
 
 from kestrel.counting.custom import BoundRule, rule
+from kestrel.counting.epoch import Epoch
 from kestrel.timeline.unjudged import RANGES, coarsened
 from tests.cluster import event, wait_until
 
@@ -84,3 +86,9 @@ def test_invoices_wait_for_a_replay_or_an_operator(start_cluster, monkeypatch):
     replay("low_score_mended")
     assert (invoice("replayed"), invoice("live", 2)) == ("1.00", "-100.00")
     wait_until(lambda: "low_score" not in alarm(), "the alarm to end")
+
+
+def test_only_a_strict_epoch_has_that_field_when_it_is_encoded_whole():
+    """Orders and books are, and the previous release refuses an epoch with an unknown field."""
+    assert b"strict" not in msgspec.json.encode(Epoch(2))
+    assert msgspec.json.decode(msgspec.json.encode(Epoch(2, strict=True)), type=Epoch).strict

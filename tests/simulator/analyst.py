@@ -58,7 +58,8 @@ class Analyst:
         number = len(self.orders) + 1
         self.world.oracle.rules[number] = rules
         definition = self.random.choice([1, BY_PUBLISHER]) if self.identities else 1
-        epoch = Epoch(number, rules, definition, strict=bool(rules.custom) and self.world.cluster.level >= 8)
+        is_strict = bool(rules.custom) and self.world.cluster.level >= 8
+        epoch = Epoch(number, rules, definition, strict=is_strict or msgspec.UNSET)
         return self.store(orders.Order(epoch, start, activated=start is None))
 
     def replay(self):

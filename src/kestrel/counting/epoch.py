@@ -1,9 +1,9 @@
 """An epoch names everything that decides whether an event is billable."""
 
 from collections.abc import Iterable, Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import fields, replace
 
 from kestrel import levels
@@ -127,8 +127,9 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """By rule, the lists that `rules` leaves empty because they are files."""
     sums: Annotated[Sums, levels.Since(5)] = {}
     views: Annotated[Views, levels.Since(5)] = {}
-    strict: Annotated[bool, levels.Since(8)] = False
-    """A custom rule's error lets an event pass only under a report in `exempt`. Earlier levels kept no reports."""
+    strict: Annotated[Literal[True] | UnsetType, levels.Since(8)] = UNSET
+    """A custom rule's error lets an event pass only under a report in `exempt`. Earlier levels kept no reports.
+    It is unset rather than false, so that orders and books, which are encoded whole, keep their earlier bytes."""
 
     def in_partition(self, partition: int) -> "Epoch":
         return replace(self, lists={rule: stored.in_partition(partition) for rule, stored in self.lists.items()})

@@ -99,7 +99,7 @@ class Sandbox:
 
     def bind(self, epoch: Epoch, caps: bool) -> tuple[int, dict[str, Any], bool]:
         """The parameters for trying its plugin's definition, and its `clicker` too if it `caps`."""
-        definition = definition_of(replace(epoch, strict=False)).compile()
+        definition = definition_of(replace(epoch, strict=msgspec.UNSET)).compile()
         if (key := id(definition)) not in _definitions:
             _definitions[key] = definition
             if len(_definitions) > DEFINITIONS:
