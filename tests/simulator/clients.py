@@ -198,7 +198,7 @@ async def operate(world):
             rules = replace(rules, custom={custom_rule.NAME: {}})
         world.oracle.rules[number], is_strict = rules, bool(rules.custom) and world.cluster.level >= 8
         start = world.start_ms // 60_000 - random.randint(-1, HISTORY_MINUTES)
-        current = await order(orders.Order(Epoch(number, rules, strict=is_strict), start), 4)
+        current = await order(orders.Order(Epoch(number, rules, strict=is_strict or msgspec.UNSET), start), 4)
         if number == 3 or random.random() < 0.7:
             break
         await order(replace(current, cancelled=True), 4)
