@@ -101,6 +101,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 
 ## Billing
 
+- [Keeping invoices within budgets](keeping-invoices-within-budgets.md)
 - [Invoices](invoices.md)
 - [The ledger, before and after](ledger.md)
 - [Dated rates](dated-rates.md)
@@ -111,6 +112,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 
 ## Senders and imports
 
+- [One reader for each value](one-reader-for-each-value.md)
 - [The client and the importer](client-and-import.md)
 - [What `consume` lost in silence, and how clients pile up](consuming-kafka.md)
 - [Avro and Protobuf become JSON](avro-and-protobuf.md)

@@ -255,3 +255,11 @@ def test_a_crash_amid_a_write_costs_only_that_write(tmp_path):
         path.write_bytes(path.read_bytes()[:-3])
     store = DiskKept(10**6, tmp_path)
     assert [(span.count, store.read(span)) for span in store.spans] == [(1, [b'{"n":1}'])]
+
+
+def test_a_loss_brings_a_cluster_no_events_of_another():
+    """Bug 2275."""
+    store, own = Kept(10**6), seen({(0, 1): 5})
+    store.add([b"test"], seen({(0, 1): 9}, cluster="e" * 12))
+    store.add([b"real"], own)
+    assert [*map(store.read, store.lost({own[0].text}))] == [[b"real"]]

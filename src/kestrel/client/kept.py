@@ -63,6 +63,8 @@ class Kept:
     def add(self, events: Sequence[bytes], seen: Sequence[Seen]) -> None:
         """Without events it keeps only the marks."""
         now = now_ms()
+        if self._open and seen and self._open.marks.are_foreign_to(seen):
+            self.seal()  # A span is sent again whole, so one cluster's loss would bring it the other's events.
         if (span := self._open) is None:
             self.spans.append(span := Span(self._next_number, now, now))
             self._open, self._next_number = span, self._next_number + 1

@@ -90,6 +90,11 @@ class Marks:
     def forget_settled(self, settled: Settled) -> None:
         self.forget([run for run in self.ended_runs() if self.highest[run][0] <= settled.get(run, 0)])
 
+    def are_foreign_to(self, seen: Iterable[Seen]) -> bool:
+        """Whether another cluster has issued any of those marks than the latest of these."""
+        own = next(reversed(self.highest), None)
+        return own is not None and any(run[0] != own[0] for mark in seen for run, _ in mark.positions)
+
     def has_any(self, texts: Set[str]) -> bool:
         return any(mark.text in texts for _, mark in self.highest.values())
 
