@@ -1,4 +1,4 @@
-"""Bug 2015: the metadata of a Kafka commit has room for the marks of about 240 logs."""
+"""Bug 2015: the metadata of a Kafka commit has room for the marks of only about 200 to 240 logs."""
 
 import random
 
