@@ -6,4 +6,4 @@
 - **Fix.** A span that doesn't fit keeps its newest mark whole, and packs all others into one unsigned mark. A running consumer keeps every mark. Only stripes' marks go after a day, and others after 30 days.
 - **Cost.** A packed mark raises no alarm after the consumer's restart. The span's newest mark still does.
 - **Test.** The last two tests of `tests/loading/test_kafka_rewinding.py`.
-- **What remains.** The metadata holds about 240 logs. With more, a loss in one of the quietest is missed if the consumer restarts before it has checked. Marks are packed before spans are joined, so rewinds are no longer than before.
+- **What remains.** The metadata holds about 240 logs, and only 197 if each has a mark of its own. With more, a loss in one of the quietest is missed if the consumer restarts before it has checked. Marks are packed before spans are joined, so rewinds are no longer than before.

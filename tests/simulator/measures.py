@@ -25,8 +25,8 @@ SUMS = {"impression": "price", "conversion": FINE}, {"click": "price"}, {"impres
 KNOWN = "id", "type", "advertiser", "campaign", "time", "user", "publisher"
 
 
-def declaring(number, *rest):
-    return Epoch(number, *rest, sums=SUMS[number % 3], views={"geo": ("country", "campaign")})
+def declaring(number, *rest, **named):
+    return Epoch(number, *rest, **named, sums=SUMS[number % 3], views={"geo": ("country", "campaign")})
 
 
 def with_fields(event):

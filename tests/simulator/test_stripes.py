@@ -16,7 +16,7 @@ from kestrel.partition.home import Home
 from kestrel.partition.shard import EARLY_S, Shard
 from kestrel.partition.stripe import StripeShard
 from kestrel.partition.submit import Outcome, Part, Submit
-from kestrel.slowpath.untried import exempt
+from kestrel.slowpath.untried import append_unserved, exempting
 from kestrel.stripes import ending, gathering, recounting, reporting
 from kestrel.timeline import records
 from kestrel.timeline.stripes import Spread
@@ -377,7 +377,7 @@ def test_no_poll_or_stream_shows_open_windows_while_the_stripes_are_counted_agai
         with patch.object(recounting, "count_striped", slowly):
             for home in range(world.settings.partitions):  # This record makes all folds outdated.
                 partition = world.processes[world.routes[home].leader].partitions[home]
-                exempt(partition, [(1, Exemption("any", 0, 0, 0, 0))])
+                append_unserved(partition, exempting(partition.timeline, [(1, Exemption("any", 0, 0, 0, 0))]))
             await sending
         assert world.oracle.seen["Recounted"]
 
