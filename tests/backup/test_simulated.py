@@ -19,6 +19,7 @@ from kestrel.timeline.timeline import Timeline
 from tests.backup.model import acts
 from tests.backup.model.acts import LATELY, LONG_AGO, clicks, days_ago, is_journal_current, with_history
 from tests.backup.model.rig import DAY_MS, simulated, until
+from tests.simulator.analyst import BY_PUBLISHER
 
 
 @pytest.mark.parametrize("later", ["90d", "lateness"])
@@ -354,6 +355,36 @@ async def test_a_period_within_retention_stays_as_billed_until_its_events_are_ba
     assert (await acts.invoice(cluster, LATELY))["total"] == "10.00"
     await acts.send(cluster, clicks("farm", 903, LONG_AGO[0], "farm"))
     assert (await acts.invoice(cluster, (days_ago(9), days_ago(8))))["total"] == "3.00"
+
+
+class Impression(acts.Click):
+    def as_json(self):
+        return super().as_json().replace('"click"', '"impression"')
+
+
+@simulated
+async def test_late_impressions_do_not_stand_in_for_lost_clicks(site):
+    """Bug 2286."""
+    cluster = await with_history(site, archive=True)
+    await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, [Impression(f"late{number}", "acme", LONG_AGO[0], "honest") for number in range(1000)])
+    await acts.confirm(cluster)
+    assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
+
+
+@simulated
+async def test_a_period_whose_events_came_back_is_credited_for_duplicates_that_a_replay_finds(site):
+    """Bug 2285. That definition leaves ten clicks of each publisher."""
+    cluster = await with_history(site, archive=True)
+    await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]) + clicks("farm", 900, LONG_AGO[0], "farm"))
+    await acts.confirm(cluster)
+    await acts.block(cluster, [], LONG_AGO[0], definition=BY_PUBLISHER)
+    assert (await acts.invoice(cluster, LATELY))["total"] == "-980.00"
 
 
 @simulated

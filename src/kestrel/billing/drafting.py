@@ -300,7 +300,8 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
             return draft(unadjusted | earlier)
         raise excess.refusal(unadjusted)
 
-    drafts = draft({each for each, account in accounts.items() if stays_as_billed(timeline, account, counts[each])})
+    stays = partial(stays_as_billed, timeline, job.versions)
+    drafts = draft({each for each, account in accounts.items() if stays(account, counts[each])})
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
         ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)

@@ -102,11 +102,11 @@ async def set_retention(cluster, milliseconds):
     await cluster.call("POST", "/v1/settings", order)
 
 
-async def block(cluster, publishers, replay_from=None, paused=False):
+async def block(cluster, publishers, replay_from=None, paused=False, definition=1):
     """Returns the epoch's number once it is active, or if it is paused, in force."""
     node = cluster.node
     number = len(await all_orders(node.view)) + 1
-    epoch = Epoch(number, Rules(block_publishers=tuple(publishers)))
+    epoch = Epoch(number, Rules(block_publishers=tuple(publishers)), definition)
     order = orders.Order(epoch, replay_from, activated=True, paused=paused, based_on=number - 1)
     await node.view.write(orders.key_of(number), msgspec.json.encode(await progress.with_open_minutes(node, order)), 0)
     await until(lambda: cluster.timeline.in_force.number == number)
