@@ -56,6 +56,30 @@ async def test_an_earlier_period_that_no_longer_fits_beside_it_is_refused_with_t
     assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
 
 
+class OtherClick(acts.Click):
+    def as_json(self):
+        return super().as_json().replace('"c"', '"other"')
+
+
+@pytest.mark.parametrize(("before", "under", "late", "total"), [(900, 100, 0, "400.00"), (0, 400, 300, "100.00")])
+@simulated
+async def test_a_budget_that_began_within_such_a_period_is_used_only_by_its_own_minutes(
+    site, before, under, late, total
+):
+    """Bug 2295. One click stays lost."""
+    cluster, period = await site.start("old", acts.NOW_MS, archive=True), (days_ago(80), days_ago(70))
+    await acts.set_rates(cluster, 1)
+    await acts.set_rates(cluster, 1, days_ago(72), budgets={"total": "500"})
+    await acts.send(cluster, sent := clicks("before", before, period[0]) + clicks("under", under, days_ago(71)))
+    await acts.invoice(cluster, period)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    others = [OtherClick(f"late{number}", "acme", days_ago(73)) for number in range(late)]
+    await acts.send(cluster, sent[:-1] + others + clicks("next", 400, LATELY[0]))
+    await acts.confirm(cluster)
+    assert (await acts.invoice(cluster, LATELY))["total"] == total
+
+
 async def test_nothing_is_filed_until_the_journal_has_given_the_books_back(monkeypatch):
     node, partition = (
         SimpleNamespace(config=SimpleNamespace(archive="s3://b"), view=None),

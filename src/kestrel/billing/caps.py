@@ -7,7 +7,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Mapping
 from decimal import ROUND_FLOOR, Decimal, localcontext
-from functools import lru_cache
+from functools import lru_cache, reduce
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -121,15 +121,22 @@ class Balances(Struct, array_like=True):
             total = limits.since, max(ZERO, EXACT.subtract(limits.total, used if since == limits.since else ZERO))
         return day, total
 
-    def correct(self, minute: int, terms: Terms, amounts: Mapping[str, Decimal]) -> None:
-        """Adds amounts, of either sign, that owners were billed up to this minute apart from the rule."""
-        self.turn_to(minute, terms)
-        for owner, amount in amounts.items():
-            for _, billed in self.days.values():
-                billed[owner] = max(ZERO, EXACT.add(billed.get(owner, ZERO), amount))
+    def correct(self, start: int, end: int, terms: Terms, amounts: Mapping[str, Decimal]) -> None:
+        """Adds amounts, of either sign, that owners were billed somewhere in these minutes apart from the rule.
+
+        A budget that began among them is given the most that can have been its own, so that it is never passed.
+        """
+        self.turn_to(end - 1, terms)
+        most = {owner: max(ZERO, amount) for owner, amount in amounts.items()}
+        most[OWN] = max(most.pop(OWN, ZERO), reduce(EXACT.add, most.values(), ZERO))
+        for owner in most:
+            amount = amounts.get(owner, ZERO)
+            for began, billed in self.days.values():
+                billed[owner] = max(ZERO, EXACT.add(billed.get(owner, ZERO), amount if began <= start else most[owner]))
             if (limits := terms.limits.get(owner, NO_LIMITS)).total is not None:
                 used = kept[1] if (kept := self.totals.get(owner)) and kept[0] == limits.since else ZERO
-                self.totals[owner] = limits.since, max(ZERO, EXACT.add(used, amount))
+                own = amount if limits.since <= start else most[owner]
+                self.totals[owner] = limits.since, max(ZERO, EXACT.add(used, own))
 
     def bill(self, start: int, terms: Terms, costs: Mapping[str, Decimal], shares: Shares) -> Decimal:
         """Bills the campaigns' costs in the next *stretch*: minutes from `start` with the same terms and days.

@@ -50,6 +50,8 @@ class Walk:
         self._periods = periods = sorted(counts)
         self._shares, self._openings = defaultdict[Period | None, Shares](dict), dict[Period, Balances]()
         first, end, costs = history.first_counted(plan), periods[-1][1], Costs()
+        if unknown:  # What they were billed is compared with all that they cost now, also before any budget.
+            first = max(history.first_unkept(plan.tariff), min(first, min(unknown)[0]))
         if first < end:
             cuts = sorted({*plan.stretches(first, end), *(edge for each in periods for edge in each if edge > first)})
             costs = history.costs(store, books.advertiser, plan.tariff, cuts)
@@ -82,7 +84,7 @@ class Walk:
 
     def _use_what_was_billed(self, used: Balances, period: Period) -> None:
         by_rule = {owner: share.billed for owner, share in self._shares.pop(period, {}).items()}
-        used.correct(period[1] - 1, self._plan.at(period[1] - 1), _due(self._unknown[period], by_rule))
+        used.correct(*period, self._plan.at(period[1] - 1), _due(self._unknown[period], by_rule))
 
     def _with_expired(self, later: Costs, spent: Sequence[Spent]) -> Costs:
         """The expired minutes' costs too, for when their kept outcome won't do.
