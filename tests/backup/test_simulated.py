@@ -153,6 +153,23 @@ async def test_the_live_minutes_of_a_paused_replay_are_not_billed_under_the_old_
 
 
 @simulated
+async def test_nor_are_they_after_a_loss_that_nothing_has_shown(site):
+    """Bug 2287."""
+    cluster = await with_history(site)
+    await acts.block(cluster, ["farm"], LATELY[0], paused=True)
+    await acts.send(cluster, sent := clicks("live", 500, minute := cluster.true_ms() // MINUTE_MS, "farm"))
+    await acts.lose_disks(cluster, down_ms=300_000)
+    await acts.set_rates(cluster, 1)
+    await acts.send(cluster, sent)
+    await asyncio.sleep(30)
+    with pytest.raises(Unavailable, match="paused, resume it"):
+        await acts.invoice(cluster, (minute, minute + 1))
+    await acts.resume(cluster, 2)
+    await asyncio.sleep(5)
+    assert (await acts.invoice(cluster, (minute, minute + 1)))["total"] == "0.00"
+
+
+@simulated
 async def test_a_later_epoch_that_does_not_say_when_it_began_is_named(site):
     """Bug 2033, with an order as release 0.3.0 wrote it."""
     backup = await acts.back_up(old := await with_history(site))

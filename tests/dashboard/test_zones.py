@@ -3,6 +3,7 @@
 import random
 from bisect import bisect_right
 from datetime import UTC, datetime, timedelta
+from urllib.request import Request, urlopen
 
 import pytest
 from playwright.sync_api import expect
@@ -60,3 +61,11 @@ def test_the_offsets_are_those_of_tzdata():
         for time in *days, *starts, *(start - 1000 for start in starts[1:]):
             expected = datetime.fromtimestamp(time // 1000, zone).utcoffset()
             assert timedelta(milliseconds=offsets[bisect_right(starts, time) - 1]) == expected, (name, time)
+
+
+def test_a_page_may_read_a_zone_from_another_gateway(cluster):
+    """Bug 2296."""
+    url, asking = f"{cluster.gateways[0]}/static/zones/Asia.Tokyo", {"Access-Control-Request-Method": "GET"}
+    for request in Request(url, headers=asking, method="OPTIONS"), Request(url):
+        with urlopen(request) as answer:
+            assert answer.headers["Access-Control-Allow-Origin"] == "*"

@@ -1,5 +1,6 @@
 """A follower leaves the last of its disk for checkpoints, since only those free its log."""
 
+from kestrel.limits import FREE_DISK_BYTES, LOG_RESERVE_BYTES
 from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
@@ -13,7 +14,7 @@ class Trio:
         self.a, self.c = self.replicas["a"], self.replicas["c"]
         self.a.leader = Leader(self.a, Now(0, 0), {})
         self.talk(1)
-        self.c.has_room = False
+        self.c.room = lambda: 2 * LOG_RESERVE_BYTES
 
     def talk(self, seconds):
         talk(self.replicas, seconds, self.now)
@@ -33,7 +34,7 @@ def test_it_takes_no_events_while_the_others_commit_and_catches_up_once_it_has_r
     trio = Trio()
     trio.send_events(10)
     assert trio.a.commit >= events_in(trio.a.log)[-1].last and not events_in(trio.c.log)
-    trio.c.has_room = True
+    trio.c.room = lambda: FREE_DISK_BYTES
     trio.talk(1)
     assert events_in(trio.c.log) == events_in(trio.a.log)
 
@@ -44,3 +45,14 @@ def test_it_takes_them_if_nothing_can_be_committed_without_it():
     trio.send_events(1)
     trio.talk(timing.NOT_SAVING + 1)
     assert trio.a.commit >= events_in(trio.a.log)[-1].last
+
+
+def test_even_then_it_leaves_the_room_for_a_checkpoint():
+    """Bug 2270."""
+    trio = Trio()
+    trio.c.room = lambda: LOG_RESERVE_BYTES + 12 - sum(len(entry.payload) for entry in events_in(trio.c.log))
+    del trio.replicas["b"]
+    for _ in range(4):
+        trio.send_events(0.25)
+        trio.talk(timing.NOT_SAVING + 1)
+    assert len(events_in(trio.c.log)) == 2 and trio.c.room() >= LOG_RESERVE_BYTES

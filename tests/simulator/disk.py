@@ -236,7 +236,10 @@ class Log:
 
 
 class Wal:
-    full, free_bytes, unarchived_sizes, has_room_for_events = False, 1 << 40, (), True
+    full, free_bytes, unarchived_sizes = False, 1 << 40, ()
+
+    def room(self):
+        return self.free_bytes
 
     def __init__(self, world, process, disk, on_synced):
         self.world, self.process, self.disk, self.on_synced = world, process, disk, on_synced

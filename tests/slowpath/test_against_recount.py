@@ -95,14 +95,15 @@ class Story:
             return
         edges, expected, totals = [replay.start, timeline.exact_until], {}, {}
         before, after = world.expected(), world.expected(epoch=replay.epoch)
-        for advertiser in ADVERTISERS:
+        replayed = [replay.start, min(timeline.exact_until, replay.governs or END_OF_TIME)]
+        differing = (key for key in before.keys() | after.keys() if before.get(key) != after.get(key))
+        moved = {(owner, campaign) for owner, campaign, minute in differing if edges[0] <= minute < edges[1]}
+        for advertiser in {owner for owner, _ in moved}:
             (old,), (new,) = roll_up(before, advertiser, edges), roll_up(after, advertiser, edges)
             changes = {name: tuple(b - a for a, b in zip(old[name], new[name], strict=True)) for name in old}
-            if changes := {name: change for name, change in changes.items() if any(change)}:
-                expected[advertiser] = changes
-                replayed = [replay.start, min(timeline.exact_until, replay.governs or END_OF_TIME)]
-                sides = [roll_up(side, advertiser, replayed)[0].values() for side in (before, after)]
-                totals[advertiser] = tuple(sum(counts[at] for counts in side) for side in sides for at in (0, 1))
+            expected[advertiser] = {name: change for name, change in changes.items() if (advertiser, name) in moved}
+            sides = [roll_up(side, advertiser, replayed)[0].values() for side in (before, after)]
+            totals[advertiser] = tuple(sum(counts[at] for counts in side) for side in sides for at in (0, 1))
         staged = world.store, world.files("block"), timeline.schedule, replay.epoch.number, *edges
         restated = only_changed(compare_totals(*staged))
         assert (preview(*staged), restated.counts) == (expected, totals)

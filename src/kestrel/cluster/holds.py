@@ -115,7 +115,7 @@ async def require_epochs_repeated(view: ClusterView, partition: int, lost_until:
     if not await _is_done(view, f"{_EPOCHS_REPEATED}{partition}", lost_until):
         raise Unavailable(
             f"partition {partition} has yet to repeat the epochs that it lost; try again, "
-            "and see `kestrel replay list` if this lasts"
+            "and if `kestrel replay list` shows an activated one as paused, resume it"
         )
 
 

@@ -46,6 +46,8 @@ async def _file(request: Request) -> Response:
     else:
         raise NotFound(f"the dashboard has no file {request.path[:200]}")
     headers = {"ETag": f'"{xxh3_64_hexdigest(body)}"', "Cache-Control": "no-cache"}
+    if folder == "zones":  # A page whose gateway is down reads them from another.
+        headers["Access-Control-Allow-Origin"] = "*"
     if headers["ETag"] in request.headers.get("if-none-match", ""):
         return Response(b"", 304, content_type, headers)
     return Response(body, 200, content_type, headers)

@@ -171,12 +171,12 @@ class ReplayFollower:
 
 
 async def _note_if_repeated(node: Host, partition: Home) -> None:
-    """Lets invoices be issued again. A paused replay doesn't hold them up, as it didn't before the loss."""
+    """Lets invoices be issued again. A paused replay holds them up: only it recounts the windows that it governed."""
     lost_until, timeline = partition.lost_until, partition.timeline
     for count, order in enumerate(orders.after(node.view, 1), 1):
         if count % orders.AT_ONCE == 0:
             await asyncio.sleep(0)
-        if not order.activated or order.paused or order.abandoned:
+        if not order.activated or order.abandoned:
             continue
         if not timeline.has_finished(order.epoch.number, order.replay_from is not None):
             return

@@ -264,7 +264,11 @@ class Api:
             target = "/" + target.partition("://")[2].partition("/")[2]
         path, _, query_string = target.partition("?")
         authorization = headers.pop("authorization", "")
-        if method == "OPTIONS" and path.startswith("/v1/") and "access-control-request-method" in headers:
+        if (
+            method == "OPTIONS"
+            and path.startswith(("/v1/", "/static/zones/"))
+            and "access-control-request-method" in headers
+        ):
             return _PREFLIGHT, Request(method, path, {}, {}, headers, b"", None)
         try:
             endpoint, params = self._find("GET" if method == "HEAD" else method, path)

@@ -6,12 +6,13 @@ The host feeds it messages, routes and the time, calls `poll`, and carries out `
 A fence needs no disk: only the incarnation named in a voter is ever counted, and a restart ends that incarnation.
 """
 
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
 
-from kestrel import levels
+from kestrel import levels, limits
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, NoSuchEntry, Progress
@@ -83,8 +84,8 @@ class Replica:
         """Set by the host."""
         self.saturated = False
         """Set by the host: its machine has no cores to spare."""
-        self.has_room = True
-        """Set by the host. Without room it takes no events that the others can commit alone."""
+        self.room: Callable[[], float] = lambda: math.inf
+        """Set by the host: the free bytes of its disk, less what has yet to be written."""
         self._leader_committed = NEVER
         """When it last heard that its leader's commit had moved."""
         self.pacing = Pacing()
@@ -439,7 +440,9 @@ class Replica:
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before, is_needed = log.last, message.sealing or now.monotonic - self._leader_committed > timing.NOT_SAVING
-        takes_events = self.has_room or is_needed
+        # Only a checkpoint frees the log, so the room for one is never used, even if nothing commits without it.
+        least = limits.LOG_RESERVE_BYTES if is_needed else limits.FREE_DISK_BYTES // 2
+        takes_events = self.room() - sum(len(entry.payload) for entry in message.entries) >= least
         if message.sealing or not self.fenced:
             if message.snapshot and message.snapshot.base > log.last:
                 log.checkpoint(message.snapshot)

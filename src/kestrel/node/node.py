@@ -284,7 +284,6 @@ class Node:
             is_saturated = saturation.observe(cores.share(now), self.pulse.meter.recent.busy, now, cores.stolen)
             for partition in self.partitions.values():
                 partition.replica.saturated = is_saturated
-                partition.replica.has_room = self.wal.has_room_for_events
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
                 self._ailing_until = now + RECOVERY_S
             for partition in self.partitions.values() if self.control.is_cut_from_store else ():

@@ -348,7 +348,9 @@ class Shard(ABC):
 
     def _join(self, route: Route, now: Now) -> Replica:
         node = self.node
-        return Replica(node.name, node.place + secrets.token_hex(8), self.log, route, now, node.view.machine_of)
+        replica = Replica(node.name, node.place + secrets.token_hex(8), self.log, route, now, node.view.machine_of)
+        replica.room = node.wal.room
+        return replica
 
     def _poll_replica(self, now: Now) -> None:
         self._brief()

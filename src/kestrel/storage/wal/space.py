@@ -46,6 +46,13 @@ class Space:
     def low(self) -> bool:
         return self.free_bytes < limits.FREE_DISK_BYTES
 
+    def free_now(self) -> int:
+        """Looks again only if the disk could have filled since the last look."""
+        if self.free_bytes < limits.FREE_DISK_BYTES + FASTEST_FILL_PER_S * SHORTEST_PAUSE_S:
+            with contextlib.suppress(OSError):  # The writer reports a disk that has failed.
+                return disk.free_bytes(self._directory)
+        return self.free_bytes
+
     def delete(self, path: Path) -> None:
         """For a file that a durable manifest has left out."""
         self._obsolete.append((time.monotonic() + READER_GRACE_S, path))

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from kestrel import limits
 from kestrel.errors import Conflict
 from kestrel.limits import MIB
 from kestrel.storage import disk
@@ -85,10 +84,9 @@ class Wal:
         """Whether to refuse events. It turns true while there is still room to archive and trim."""
         return self._space.low or bool((error := self._writer.obstacle) and disk.is_full(error))
 
-    @property
-    def has_room_for_events(self) -> bool:
-        """For a follower, whose leader goes on while another has room. It must always be able to write a checkpoint."""
-        return self.free_bytes - self.unsynced_bytes >= limits.FREE_DISK_BYTES // 2
+    def room(self) -> int:
+        """The bytes that will be free once all that was appended is written."""
+        return self._space.free_now() - self.unsynced_bytes
 
     @property
     def unarchived_sizes(self) -> list[int]:
