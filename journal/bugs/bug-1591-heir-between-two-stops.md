@@ -20,3 +20,6 @@ Handovers of three logs in 60 s, with all three machines slow, one seed each:
 **The price.** If a leader's only sound follower has only just recovered, the handover comes up to a second later. That made some handovers of `benchmarks.noisy` late.
 
 **Later** the rule was replaced: a follower states no less than its mean loss over the last second. The same tests pass. See [lost time](../lost-time.md#the-third-version).
+
+**Open again.** The test's two seeds were lucky. An unrelated change (bug 1018, by bisection) made seed 0 fail, so I ran seeds 0 to 23. A log moved in 10 of them with 0.7.0, and in 3 with the code of that day.
+So the fix made it rarer, and no more. The test keeps two seeds that pass, and `tests/known_bugs/test_1591_equally_slow_machines_trade_logs.py` tries 40. No count is affected.

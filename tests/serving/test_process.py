@@ -190,5 +190,5 @@ def test_a_reader_that_asks_for_a_receipt_stays_in_the_serving_process(cluster: 
         assert (client.ask(asked)[0], client.is_held_by(serving)) == (200, False)
         wait_until(lambda: (client.ask(asked), client.count(), client.is_held_by(serving))[2], "the connection to move")
         wait_until(lambda: client.ask(asked) == (200, {"saved": True}), "the late event to be saved")
-        assert client.ask(asked.replace(b"/r2.", b"/r2.x"))[0] == 404
+        assert client.ask(asked.replace(b"/r3.", b"/r3.x"))[0] == 404
         assert client.is_held_by(serving)
