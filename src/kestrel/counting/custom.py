@@ -1,6 +1,7 @@
 """Fraud rules written in Python, over Arrow columns."""
 
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
@@ -11,7 +12,7 @@ import pyarrow as pa
 
 from kestrel.counting.columns import SCHEMA, Columns
 from kestrel.counting.decode import Router
-from kestrel.counting.epoch import ANYONE
+from kestrel.counting.epoch import ANYONE, Exemption
 from kestrel.counting.failures import DefinitionFailed, records_of
 from kestrel.counting.opening import HOOKS, Hook, open_plugin
 from kestrel.counting.plugins import Registry
@@ -122,14 +123,15 @@ class BoundRule:
 
     def _unreported(self, failed: Columns) -> list[tuple[int, int, str]]:
         """Those of the records whose advertiser and minute no trial has reported."""
-        start, end = failed.span
-        reported = {
-            (minute, each.advertiser)
-            for each in failed.exempt
-            if each.raised and each.rule == self._name
-            for minute in range(max(start, each.start), min(end, each.end))
-        }
-        return [each for each in records_of(failed) if each[1:] not in reported and (each[1], ANYONE) not in reported]
+        reports: dict[str, list[Exemption]] = defaultdict(list)
+        for each in failed.exempt:
+            if each.raised and each.rule == self._name:
+                reports[each.advertiser].append(each)
+        return [
+            (position, minute, advertiser)
+            for position, minute, advertiser in records_of(failed)
+            if not any(each.start <= minute < each.end for name in (advertiser, ANYONE) for each in reports[name])
+        ]
 
     def try_table(self, table: pa.Table) -> tuple[Mask, list[int]]:
         """The verdicts, and the rows on which the rule raises. None of those has raised only once."""
