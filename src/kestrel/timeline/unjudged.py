@@ -11,7 +11,7 @@ from kestrel.counting.epoch import ANYONE, Exemption, Schedule
 from kestrel.counting.schedule import number_ranges
 from kestrel.limits import RULE_EXEMPTIONS
 from kestrel.settings import END_OF_TIME
-from kestrel.timeline.absences import Range, joined
+from kestrel.timeline.absences import Range, joined, outside
 
 RANGES = 16
 """For each advertiser and epoch. Beyond it the nearest are joined."""
@@ -63,24 +63,31 @@ def note(table: Table, number: int, marks: Iterable[Exemption]) -> None:
 
 
 def reported(known: Sequence[Exemption], marks: Iterable[Exemption]) -> tuple[tuple[Exemption, ...], list[Exemption]]:
-    """An epoch's exemptions with reports that cover the marks, and those of the reports that now cover anyone.
+    """An epoch's exemptions with reports that cover the marks, and the parts of those reports that are new.
 
-    A report never covers more than its marks until there are too many. Then one for anyone takes the further ones.
+    Every job that counts carries the reports. So the more advertisers have some, the fewer ranges each one keeps,
+    and advertisers beyond the limit count as anyone.
     """
     more: dict[tuple[str, str], list[Range]] = defaultdict(list)
-    room = RULE_EXEMPTIONS - sum(each.raised > 0 for each in known)
+    named = {each.advertiser for each in known if each.raised}
     for each in marks:
-        more[each.rule, each.advertiser if len(more) < room else ANYONE].append((each.start, each.end))
-    kept, added = list[Exemption](), list[Exemption]()
+        if len(named) < RULE_EXEMPTIONS:
+            named.add(each.advertiser)
+        more[each.rule, each.advertiser if each.advertiser in named else ANYONE].append((each.start, each.end))
+    before: dict[tuple[str, str], list[Range]] = defaultdict(list)
+    kept, new = list[Exemption](), list[Exemption]()
     for each in known:
         if each.raised and (each.rule, each.advertiser) in more:
-            more[each.rule, each.advertiser].append((each.start, each.end))
+            before[each.rule, each.advertiser].append((each.start, each.end))
         else:
             kept.append(each)
     for (rule, advertiser), ranges in sorted(more.items()):
-        minutes = coarsened(ranges) if advertiser == ANYONE else joined(ranges)
-        added += (Exemption(rule, 1, 0, start, end, advertiser, 1) for start, end in minutes)
-    return (*kept, *added), [each for each in added if each.advertiser == ANYONE]
+        covered = joined(before[rule, advertiser])
+        for start, end in coarsened([*covered, *ranges], min(RANGES, RULE_EXEMPTIONS // len(named) or 1)):
+            kept.append(report := Exemption(rule, 1, 0, start, end, advertiser, 1))
+            if (start, end) not in covered:
+                new += (report.during(*minutes) for minutes in outside(covered, start, end))
+    return tuple(kept), new
 
 
 def listed(table: Table, number: int, advertiser: str | None) -> Iterator[Unjudged]:
@@ -90,9 +97,9 @@ def listed(table: Table, number: int, advertiser: str | None) -> Iterator[Unjudg
             yield from (Unjudged(number, rule, *minutes, name) for rule in own.rules for minutes in own.minutes)
 
 
-def coarsened(ranges: Iterable[Range]) -> tuple[Range, ...]:
+def coarsened(ranges: Iterable[Range], most: int = RANGES) -> tuple[Range, ...]:
     apart = joined(ranges)
-    widest = sorted(pairwise(apart), key=lambda pair: pair[0][1] - pair[1][0])[: RANGES - 1]
+    widest = sorted(pairwise(apart), key=lambda pair: pair[0][1] - pair[1][0])[: most - 1]
     edges = sorted(edge for before, after in widest for edge in (before[1], after[0]))
     return tuple(zip([apart[0][0], *edges[1::2]], [*edges[::2], apart[-1][1]], strict=True)) if apart else ()
 

@@ -73,15 +73,21 @@ def note_raised(timeline: Prefix, number: int, found: Sequence[Exemption]) -> li
     """Takes out the reports of events on which a rule raised, and returns the real exemptions."""
     marks = [each for each in found if each.raised]
     unjudged.note(timeline.raised, number, marks)
-    if marks and timeline.level >= 8:
+    if marks and timeline.level >= 8 and _may_be_strict(timeline, number):
         _keep_reports(timeline, number, marks)
     return without_reports(found)
 
 
+def _may_be_strict(timeline: Prefix, number: int) -> bool:
+    """Only a strict epoch reads reports."""
+    coming = (each.epoch for each in (timeline.pending, timeline.replay) if each)
+    return all(epoch.strict for epoch in (*coming, *(each for _, each in timeline.schedule)) if epoch.number == number)
+
+
 def _keep_reports(timeline: Prefix, number: int, marks: Sequence[Exemption]) -> None:
     """Counting lets an error pass only where a report says so. So each report comes with a hold on its invoices."""
-    timeline.exempt[number], for_anyone = unjudged.reported(timeline.exempt.get(number, ()), marks)
-    unjudged.note(timeline.raised, number, (replace(each, raised=0) for each in for_anyone))
+    timeline.exempt[number], new = unjudged.reported(timeline.exempt.get(number, ()), marks)
+    unjudged.note(timeline.raised, number, (replace(each, raised=0) for each in new))
     share_exemptions(timeline)
     if (pending := timeline.pending) and pending.epoch.number == number:
         pending.epoch = replace(pending.epoch, exempt=unjudged.reported(pending.epoch.exempt, marks)[0])
