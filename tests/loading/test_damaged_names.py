@@ -63,6 +63,24 @@ def test_a_user_agent_is_found_without_a_space(write, kind, name):
     assert event["user_agent"] == "Bot" and name not in event
 
 
+@pytest.mark.parametrize("kind", ["parquet", "mapped", "json"])
+@pytest.mark.parametrize("own", [{}, {"user_agent": "Bot"}])
+@pytest.mark.parametrize("parsed", [{"browser": "Firefox"}, ["Firefox", "Linux"]])
+def test_a_parsed_user_agent_stays_an_unknown_field(write, kind, own, parsed):
+    (event,), _ = write(kind, [{"userAgent": parsed} | own])
+    assert (event.get("user_agent"), event["userAgent"]) == (own.get("user_agent"), parsed)
+
+
+@pytest.mark.parametrize("key", ["id", "advertiser", "campaign", "Campaign"])
+def test_renaming_a_key_hides_no_bad_byte_in_a_name(key):
+    others = {name: value for name, value in EVENT.items() if name != key.lower()}
+    sound = json.dumps(others | {key: "M\ufffdnchen", "userAgent": "Bot?"}, ensure_ascii=False).encode()
+    events = to_events([sound.replace(b"?", b"\xfc"), sound.replace("\ufffd".encode(), b"\xfc")], Mapping())
+    columns, indexes, _ = events.decoded()
+    assert events.lines[indexes].tolist() == [0]
+    assert columns.text("user_agent").to_arrow().to_pylist() == ["Bot\ufffd"]
+
+
 def test_bad_bytes_in_one_message_reject_no_other():
     sound = json.dumps(EVENT | {"campaign": "c\ufffd"}, ensure_ascii=False).encode()
     events = to_events([sound, sound.replace("\ufffd".encode(), b"\xff")], Mapping())

@@ -1,7 +1,7 @@
 """What an import does to JSON events: takes them apart for mapping or, without flags, only cleans their fields."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 import msgspec
@@ -51,7 +51,8 @@ def _with_field_names(events: Events) -> Events:
         with suppress(msgspec.DecodeError, RecursionError):  # The cluster says what is wrong with it.
             members = _members_of(lines[index])
             fields = {_FIELD_OF.get(column_key(key)): key for key, raw in members.items() if _PLAIN.fullmatch(raw)}
-            if names := {name: key for name, key in fields.items() if name and name not in members}:
+            names = {name: key for name, key in fields.items() if name and name not in members}
+            if names and not _has_half_pair(lines[index], [names.get(name, name) for name in NAMES]):
                 members |= {name: members.pop(key) for name, key in names.items()}
                 lines[index] = jsontext.dumps(members) + "\n"
     return Events(events.lines, pa.array(lines, pa.string()), events.rejects)
@@ -59,6 +60,14 @@ def _with_field_names(events: Events) -> Events:
 
 def _members_of(line: str) -> dict[str, msgspec.Raw]:
     return _members(without_half_pairs(line.lstrip("\ufeff")))
+
+
+def _has_half_pair(line: str, keys: Iterable[str]) -> bool:
+    """Whether one of these members has one. The cluster rejects such a name, but would take a rewrite's U+FFFD."""
+    if without_half_pairs(line) == line:
+        return False
+    members = _members_of(line.replace("\ufffd", "?"))
+    return any("\ufffd".encode() in bytes(members[key]) for key in keys if key in members)
 
 
 def of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
@@ -121,5 +130,6 @@ def changed(events: Events, changes: dict[int, dict[str, str | None]]) -> Events
     lines = events.json.to_pylist()
     for index, change in changes.items():
         with suppress(msgspec.DecodeError, RecursionError):  # The cluster says what is wrong with it.
-            lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
+            if not _has_half_pair(lines[index], NAMES):
+                lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
     return Events(events.lines, pa.array(lines, pa.string()), events.rejects)

@@ -223,13 +223,16 @@ class Mapping:
         faults = Faults()
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
         by_key = {column_key(name): column for name, column in plain.items()}
-        if self._finds_agent and (agents := by_key.get(AGENT_AS_ONE_WORD)) is not None:
+        agents, unread = by_key.get(AGENT_AS_ONE_WORD) if self._finds_agent else None, set[str]()
+        if agents is not None and pa.types.is_nested(agents.type):
+            unread = set() if self.drop_unmapped else {AGENT_AS_ONE_WORD} - self.needed_keys
+        elif agents is not None:
             both = (values.as_text("user_agent", each, faults) for each in (by_key.get("user_agent", agents), agents))
             by_key["user_agent"] = pc.coalesce(*both)
         members = self._fields(by_key, rows, faults)
         names = {} if self.for_digest else rows.names
         for name, column in plain.items():
-            if rows.rest is None and self.keeps(column_key(name)) and name not in rows.paths:
+            if rows.rest is None and (self.keeps(key := column_key(name)) or key in unread) and name not in rows.paths:
                 kept = column if self.for_digest else values.as_kept(column)
                 kept = self._spelled("", kept) if pa.types.is_string(kept.type) else kept
                 members[self.kept_name(name if name in FIELDS else names.get(name, name), by_key)] = kept

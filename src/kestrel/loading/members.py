@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.text import Text
 from kestrel.loading import jsontext
-from kestrel.loading.mapping import FIELDS, NAMES, Mapping
+from kestrel.loading.mapping import AGENT_AS_ONE_WORD, FIELDS, NAMES, Mapping
 from kestrel.loading.rows import Events, Integers, Mask, Rows, column_key, layout_of, mask_of
 
 _value = msgspec.json.Decoder(float_hook=Decimal).decode
@@ -30,7 +30,9 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
     if len(unread := members.unread):
         why = Events(unread, events.json.take(unread)).decoded().reasons
         reader.reasons = {row: f"is not a JSON object: {why.get(at, '')}" for at, row in enumerate(unread.tolist())}
-    found = reader.find(members, {key: key for key in mapping.read_keys})
+    guessed = {AGENT_AS_ONE_WORD} & mapping.read_keys - mapping.needed_keys
+    found = reader.find(members, {key: key for key in mapping.read_keys - guessed})
+    found |= {key: _agents(members, found["user_agent"]) for key in guessed}
     columns = {key: reader.texts(key, found[key]) for key in sorted(found)}
     for key in (key for name in NAMES for key in mapping.sources.get(name, ())):
         for row in (row for row in mended if "\ufffd" in (columns[key][row].as_py() or "")):
@@ -45,6 +47,15 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
     rejects = Events(events.lines, events.json).without(reader.reasons).rejects
     ids, numeric = events.ids and events.ids.take(kept), {key: rows[kept] for key, rows in numeric.items()}
     return Rows(events.lines[kept], columns, rejects, rest.take(kept), ids, numeric=numeric)
+
+
+def _agents(members: "Members", own: pa.Array) -> pa.Array:
+    """Takes `userAgent` where it is text or a number, and `own` has no value. Elsewhere it stays an unknown field."""
+    named = members.named(AGENT_AS_ONE_WORD)
+    if len(named):
+        is_plain = mask_of(pc.match_substring_regex(members.column(named, take=False), r'^["\d-]'))
+        named = named[(is_plain & ~mask_of(pc.not_equal(own, "null")))[members.rows[named]]]
+    return members.column(named, take=True)
 
 
 def members_of(lines: pa.Array) -> "Members":
