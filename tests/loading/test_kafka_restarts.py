@@ -36,14 +36,11 @@ async def test_a_mistyped_key_stops_it_but_a_rare_one_need_turn_up_only_once(bro
     assert len(run.gateway.written) == 5
 
 
-@pytest.mark.parametrize(
-    ("metadata", "missing"),
-    [('{"kestrel":1,"spans":[]}', set()), ("", {"total"}), ("[1]", {"total"}), ("{}", {"total"})],
-)
-def test_a_group_of_the_previous_release_has_proved_its_keys(metadata, missing):
+@pytest.mark.parametrize("metadata", ['{"kestrel":1,"spans":[]}', "", "[1]", "{}"])
+def test_a_commit_that_notes_no_keys_proves_none(metadata):
     (gate := Gate(Mapping(amounts={"revenue": "total"}))).add([json.dumps(event("e"))])
     gate.take_earlier(metadata)
-    assert gate.missing == missing
+    assert gate.missing == {"total"}
 
 
 def test_a_key_that_is_declared_rare_is_not_waited_for(read):

@@ -56,10 +56,10 @@ class Gate:
         return metadata and json.dumps(json.loads(metadata) | {"keys": found}, separators=(",", ":"))
 
     def take_earlier(self, metadata: str) -> None:
-        """Release 0.7.0 noted no keys, and wrote metadata only once they had turned up."""
+        """Metadata of 0.7.0 has no keys and proves none, since it may have been written with other flags."""
         with suppress(ValueError, TypeError, KeyError):
             if (noted := json.loads(metadata))["kestrel"]:
-                self._noted.update(map(int, noted.get("keys", map(_digest, self.missing))))
+                self._noted.update(map(int, noted.get("keys", ())))
         self.missing = {key for key in self.missing if _digest(key) not in self._noted}
 
 
