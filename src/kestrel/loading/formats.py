@@ -137,7 +137,8 @@ class Formats:
         read = partial(field_text, self._fields[path]) if path in self._fields else kept_text
         if (text := read(value.raw, value.is_fixed)) is None:
             raise ValueError(f"{self._fields[path]} {shown(value.raw)} is not UTF-8 text")
-        return text
+        # A binary number may happen to be UTF-8. Trimming it as text would merge it with its neighbours.
+        return value.raw.hex() if self._fields.get(path) in ("id", "user") and text != text.strip() else text
 
     def _reader(self, frame: bytes, schema: Schema) -> Reader | None:
         if schema.kind == "AVRO":

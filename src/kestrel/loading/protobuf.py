@@ -6,7 +6,7 @@
 import re
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, MutableMapping, MutableSequence
 from functools import cache
 from operator import attrgetter, methodcaller
 from pathlib import Path, PurePosixPath
@@ -17,6 +17,7 @@ from google.protobuf import json_format
 from google.protobuf.descriptor import Descriptor, FieldDescriptor, FileDescriptor
 from google.protobuf.descriptor_pb2 import DescriptorProto, FileDescriptorSet
 from google.protobuf.descriptor_pool import DescriptorPool
+from google.protobuf.message import Message
 from google.protobuf.message_factory import GetMessageClass
 
 from kestrel.errors import Invalid
@@ -117,9 +118,15 @@ def read(parse: Parse, messages: Iterable[bytes]) -> list[object]:
     return [_converter(message.DESCRIPTOR)(message) for message in map(parse, messages)]
 
 
-def on_the_wire(message: Any) -> dict[str, Any]:
+def on_the_wire(value: Any) -> object:
     """Without the fields that were left out. One that can't be unset is left out if it is 0."""
-    return json_format.MessageToDict(message, preserving_proto_field_name=True)
+    if isinstance(value, Message):
+        if value.DESCRIPTOR.file.name == "google/protobuf/struct.proto":
+            return json_format.MessageToDict(value)
+        return {field.name: on_the_wire(each) for field, each in value.ListFields()}
+    if isinstance(value, MutableMapping):
+        return {key: on_the_wire(value[key]) for key in value}
+    return [*map(on_the_wire, value)] if isinstance(value, MutableSequence) else value
 
 
 @cache
