@@ -60,9 +60,12 @@ def read_list(rule: str, path: Path) -> list[str]:
     return [form for value in values for form in dict.fromkeys((value, without_guard(value)))]
 
 
-def _is_heading(rule: str, cell: str) -> bool:
-    """The rule's name or its field's, in any case, as in `block_ips`, `IP address` or `User-Agent`."""
-    field = "(useragent|agent|ua)" if rule == SUBSTRINGS else rule.removeprefix("block_").removesuffix("s")
+def _is_heading(rule: str, cell: str, short: bool = False) -> bool:
+    """The rule's name or its field's, in any case, as in `block_ips`, `IP address` or `User-Agent`.
+
+    With `short`, the spellings `agent` and `ua` instead, which could also be entries.
+    """
+    field = "(agent|ua)" if short and rule == SUBSTRINGS else re.sub("^block_|_|s$", "", rule)
     return bool(re.fullmatch(f"(block(ed)?)?{field}(id|name|address|addresse)?s?", re.sub(r"[\W_]", "", cell.lower())))
 
 
@@ -75,6 +78,8 @@ def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, 
             except csv.Error:
                 continue
             columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell)]
+            if not columns and number == first[0][0] and sum(bool(cell.strip()) for cell in heading) > 1:
+                columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell, short=True)]
             if len(heading) == 1 or not columns:
                 continue
             if len(columns) > 1:
@@ -132,7 +137,7 @@ def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[
     heading = next((number for number, line in first if _is_heading(rule, line)), 0)
     if heading:
         note(f"{path}: reading the values below the heading on line {heading}.")
-    elif rule == SUBSTRINGS and is_table and lines and not _PRODUCT.search(lines[0][1]):
+    elif rule == SUBSTRINGS and lines and _may_be_heading(lines[0][1], is_table):
         raise Invalid(
             f"{path}, line {lines[0][0]}: {lines[0][1][:100]!r} may be a heading, and would block every agent that "
             "holds it; give the file the heading user_agent"
@@ -143,6 +148,11 @@ def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[
                 yield _value(rule, line, is_table, bool(heading)) if _UNUSUAL.search(line) else line
         except ValueError as error:
             raise Invalid(f"{path}, line {number}: {line[:100]!r} {error}") from None
+
+
+def _may_be_heading(line: str, is_table: bool) -> bool:
+    """Of the first line in a list of user agents."""
+    return not _PRODUCT.search(line) if is_table else _is_heading(SUBSTRINGS, line, short=True)
 
 
 def _value(rule: str, line: str, is_table: bool, one_column: bool) -> str:
