@@ -13,7 +13,7 @@ from kestrel.loading.messages import to_events
 
 EVENT = {"id": "e", "type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
 COMPARED = "id", "advertiser", "campaign", "user", "ip", "publisher", "server"
-RESPELLED = ["1.23457E+18", "1,23457E+18", "4711.0", "4711.00", "4711,00", "4,711", "4.711", "4,711.00", "1.234.567"]
+RESPELLED = ["1.23457E+18", "1,23457E+18", "4711.0", "4711.00", "4711,00", "4,711", "4.711", "4,711.00", "1,234,567"]
 RESPELLED += ["4.711,00", "4\u2019711"]
 SOUND = ["4711", "1.5", "192.168.100.200", "7.155.112.0", "10.100.0.0", "1234567890.1500000000", "1e5", "v2.0"]
 
@@ -46,6 +46,13 @@ def test_a_respelled_number_is_no_name(write, kind, field):
     assert [each[field] for each in events] == [*RESPELLED[refused:], *SOUND]
     assert len(reasons) == refused and all("pass --verbatim" in reason for reason in reasons)
     assert [each[field] for each in write(kind, rows, "--verbatim")[0]] == [*RESPELLED, *SOUND]
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet", "mapped"])
+@pytest.mark.parametrize("field", COMPARED)
+def test_three_groups_between_points_are_a_number_but_for_a_cut_address(write, kind, field):
+    events, reasons = write(kind, [{field: "203.100.113"}])
+    assert ([each[field] for each in events], len(reasons)) == ((["203.100.113"], 0) if field == "ip" else ([], 1))
 
 
 @pytest.mark.parametrize("null", ["\\N", "NULL", "NA", "-"])

@@ -47,6 +47,8 @@ def reject_rewritten(field: str, text: pa.Array, faults: Faults, pattern: str = 
     """The one test of a damaged name, for whatever is compared as text: in events, rates and block lists."""
     if any(map(layout_of(text)[1].tobytes().__contains__, b".,+ '\xa0\x80")):  # Each pattern needs one of these bytes.
         is_rewritten = mask_of(pc.match_substring_regex(text, f"^(?:{pattern})$"))
+        if field == "ip" and is_rewritten.any():  # For privacy, an address may be cut to three octets.
+            is_rewritten = is_rewritten & ~mask_of(pc.match_substring_regex(text, r"^\d+\.\d+\.\d+$"))
         faults.add(is_rewritten, lambda row: f"{field} {shown(text[row])} {REWRITTEN}")
 
 
