@@ -35,7 +35,7 @@ def verify(world: World, invoice: Invoice) -> dict[str, Any]:
         return SimpleNamespace(number=0, timeline=world.timeline)
 
     workers = SimpleNamespace(read=read, turn=lambda *_: contextlib.nullcontext(), scales=Scales())
-    node: Any = SimpleNamespace(workers=workers)
+    node: Any = SimpleNamespace(workers=workers, view=SimpleNamespace(settings=world.timeline.settings))
     outbox: Any = SimpleNamespace(check_room=lambda _: None, offer=lambda _, pieces: json.loads(b"".join(pieces)))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(leader.source, "confirmed", confirmed)

@@ -6,7 +6,7 @@ from tests.known_bugs.documents import says
 from tests.known_bugs.expecting import known_bug, require
 
 LEFT = [
-    "can still delay senders and refusals",
+    "can still make events wait or be refused",
     "the later events vanish without an alarm",
     "The minutes in between turn exact as zeros",
 ]

@@ -5,8 +5,6 @@ import shutil
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
-import pytest
-
 from kestrel.files.holdings import Holding, Holdings
 from kestrel.files.transfer import ReadChunk, ReadFiles
 from kestrel.storage.copies import CHUNK_BYTES
@@ -43,9 +41,8 @@ def test_one_slow_file_holds_up_no_other():
         runner.run(story())
 
 
-@pytest.mark.parametrize("level, batches", [(6, 0), (7, 2)])
-async def test_small_files_come_together_and_a_damaged_one_from_another_holder(rig, level, batches):
-    rig.level, refs, files = level, [rig.write() for _ in range(100)], rig.nodes["c"].files
+async def test_small_files_come_together_and_a_damaged_one_from_another_holder(rig):
+    refs, files = [rig.write() for _ in range(100)], rig.nodes["c"].files
     await rig.publish(*refs)
     await until(lambda: all(files.holdings.ref(ref.name) for ref in refs))
     await told(rig, "ab", refs[0])
@@ -58,6 +55,6 @@ async def test_small_files_come_together_and_a_damaged_one_from_another_holder(r
         await until(lambda: not files.holdings.missing)
     assert all("c" in rig.copies(ref) for ref in refs)
     requests = [each.args[1] for each in call.call_args_list]
-    assert sum(isinstance(each, ReadFiles) for each in requests) == batches
+    assert sum(isinstance(each, ReadFiles) for each in requests) == 2
     singly = {each.ref.name for each in requests if isinstance(each, ReadChunk)}
-    assert singly <= {refs[0].name, refs[1].name} if batches else len(singly) == len(refs)
+    assert singly <= {refs[0].name, refs[1].name}

@@ -85,7 +85,7 @@ class Handshakes:
         patience_s: float | None = None,
         share: float | None = None,
     ) -> None:
-        self._patience_s, self._usual_share = patience_s or limits.SLOW_REQUEST_S, share or SHARE
+        self._patience_s, self._usual_share = patience_s, share or SHARE
         self._key_exchange, self._adopt, self._is_overloaded = KeyExchange(context), adopt, is_overloaded
         for each in self._key_exchange.costs_s:
             prepare(each)
@@ -102,7 +102,7 @@ class Handshakes:
         return len(self._all)
 
     def add(self, client: socket.socket) -> None:
-        handshake = _Handshake(client, time.monotonic() + self._patience_s)
+        handshake = _Handshake(client, time.monotonic() + (self._patience_s or limits.SLOW_REQUEST_S))
         self._all[handshake] = None
         self._enqueue(handshake)
 
