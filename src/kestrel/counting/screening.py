@@ -18,10 +18,10 @@ from kestrel import limits
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import bare_event, read_fields
 from kestrel.counting.definition import by_epoch
-from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
+from kestrel.counting.epoch import IDENTITY, PLUGIN, Epoch, Exemption
 from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
-from kestrel.counting.sandbox import AlwaysFails, Fault, Sandbox
+from kestrel.counting.sandbox import CONTROL_S, AlwaysFails, Fault, Sandbox
 from kestrel.counting.schedule import piece_ranges
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 PIECES = 32
 """A batch that fails is cut into this many. Calls that pass are cheap, and each that fails costs the whole limit."""
 CALL_EVENTS = PIECES**2
+SEARCHED_EVENTS = 16
+"""Finding the errors among this many takes at most 31 calls, which fit into `RULE_OPEN_S` at `RULE_CALL_S` each."""
 REMEMBERED = 64
 
 _sandbox = Sandbox()
@@ -233,7 +235,22 @@ class _Retrial(_Search):
         for first in range(0, len(self._table), CALL_EVENTS):
             table = self._table.slice(first, CALL_EVENTS)
             trial = _sandbox.attempt(self._name, self._parameters, table, limits.RULE_OPEN_S)
-            if trial.fault and trial.fault is not Fault.RAISED:
+            raised = trial.raised
+            if trial.fault is Fault.HUNG and len(table) > SEARCHED_EVENTS and not self._name.startswith(PLUGIN):
+                if not (raised := self._raised_in_pieces(table)):
+                    return None
+            elif trial.fault and trial.fault is not Fault.RAISED:
                 return None
-            self.raised += (first + row for row in trial.raised)
+            self.raised += (first + row for row in raised)
         return []
+
+    def _raised_in_pieces(self, table: pa.Table) -> list[int]:
+        """The search for a rule's errors takes many calls. This is empty unless those explain why the table hung."""
+        raised: list[int] = []
+        for first in range(0, len(table), SEARCHED_EVENTS):
+            piece = table.slice(first, SEARCHED_EVENTS)
+            trial = _sandbox.attempt(self._name, self._parameters, piece, limits.RULE_OPEN_S)
+            if trial.fault or (not trial.raised and trial.seconds > CONTROL_S):
+                return []
+            raised += (first + row for row in trial.raised)
+        return raised
