@@ -1,5 +1,6 @@
 """The user says whether ids and names are cleaned. No loader asks the cluster."""
 
+import asyncio
 import json
 
 import pyarrow as pa
@@ -8,6 +9,7 @@ import pytest
 
 from kestrel.client.transport import Transport
 from kestrel.loading.cleaning import Spelling, cleaned
+from kestrel.loading.collisions import Collisions
 from kestrel.loading.mapping import Mapping
 from kestrel.names import clean_name
 from tests.cluster import event
@@ -88,6 +90,8 @@ async def test_a_consumer_does_as_it_is_told_and_records_no_spelling(brokers, tm
 
     paths = set()
     monkeypatch.setattr(Transport, "_open", open_request)
+    # The look-up of reused ids runs in the background, and decides nothing about what is sent.
+    monkeypatch.setattr(Collisions, "compare", lambda _: asyncio.sleep(0))
     brokers.produce([EVENTS])
     async with relaying(brokers, tmp_path, mapping=Mapping(spelling=spelling)) as run:
         await until(lambda: run.relay.totals.messages)
