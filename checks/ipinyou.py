@@ -122,7 +122,7 @@ def check_bill(cluster: Cluster, files: list[str], shift_days: int) -> None:
 
 
 def check_avazu(cluster: Cluster, file: Path) -> None:
-    load(cluster, str(file), *AVAZU)
+    load(cluster, str(file), *AVAZU, "--without", "price")
     ids = [line.partition(",")[0] for line in file.read_text().splitlines()[1:]]
     with Client(Access.from_dir(cluster.dir)) as client:
         (window,) = client.counts("avazu", AVAZU_DAY, AVAZU_DAY + DAY_MS, step="total")["windows"]
