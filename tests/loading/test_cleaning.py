@@ -83,7 +83,7 @@ def test_imports_and_rates_clean_names_alike():
         (Spelling.VERBATIM, ["e0 ", "e1", "e2", "e3"]),
     ],
 )
-async def test_a_consumer_does_as_it_is_told_and_records_no_spelling(brokers, tmp_path, monkeypatch, spelling, ids):  # noqa: F811
+async def test_a_consumer_does_as_it_is_told_and_only_sends(brokers, tmp_path, monkeypatch, spelling, ids):  # noqa: F811
     def open_request(transport, request, movable, real=Transport._open):
         paths.add(request.path)
         return real(transport, request, movable)
@@ -95,5 +95,4 @@ async def test_a_consumer_does_as_it_is_told_and_records_no_spelling(brokers, tm
     brokers.produce([EVENTS])
     async with relaying(brokers, tmp_path, mapping=Mapping(spelling=spelling)) as run:
         await until(lambda: run.relay.totals.messages)
-    assert (run.gateway.written, run.relay.totals.rejected) == (ids, 4 - len(ids))
-    assert paths == {"/v1/events", "/v1/measured-fields"}
+    assert (run.gateway.written, run.relay.totals.rejected, paths) == (ids, 4 - len(ids), {"/v1/events"})
