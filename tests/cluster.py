@@ -32,6 +32,7 @@ from urllib.parse import urlencode, urlsplit
 import psutil
 
 from kestrel.http.tokens import Kind, Tokens
+from kestrel.log.pace import REMEMBERED_S
 from kestrel.node.supervisor import LIFELINE
 from kestrel.storage.wal import memory
 
@@ -96,6 +97,11 @@ def wait_until(check: Callable[[], T], what: str = "the condition", timeout: flo
 def event(event_id: str, advertiser: str = "a1", campaign: str = "c1", **fields: Any) -> dict[str, Any]:
     now = time.time_ns() // 1_000_000
     return {"id": event_id, "type": "impression", "advertiser": advertiser, "campaign": campaign, "time": now, **fields}
+
+
+def wait_for_all_clear(cluster: "Cluster") -> None:
+    """On a busy machine a new leader may give up its log at once. Status then calls it slow for `REMEMBERED_S`."""
+    wait_until(lambda: cluster.status()["state"] == "healthy", "every alarm to end", REMEMBERED_S + 60)
 
 
 class Cluster:

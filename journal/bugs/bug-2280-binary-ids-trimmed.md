@@ -6,4 +6,4 @@
 - **Fix:** in a topic's `id` and `user`, bytes that trimming would change become hexadecimal. Doing so for all unprintable bytes was the other option, but would spell every small counter otherwise than Parquet does.
 - **Cost:** those ids are spelled otherwise in a topic than in Parquet.
 - **Test:** `test_binary_ids_and_users_stay_distinct` in `tests/loading/test_protobuf_values.py`.
-- **What remains:** by reading, Parquet's binary columns are still trimmed, as in 0.7.0, unless `--verbatim` is given. Stored ids and digests depend on that reading.
+- **What remains:** Parquet's binary columns are still trimmed, as in 0.7.0, unless `--verbatim` is given. Stored ids and digests depend on that reading. See `tests/known_bugs/test_2280_binary_ids_in_parquet.py`.

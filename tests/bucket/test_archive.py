@@ -17,7 +17,7 @@ from kestrel.timeline.absences import UNREAD_OBJECTS, Absence
 from kestrel.timeline.files import FileRef
 from tests.backup import story
 from tests.backup.story import DAY, FLAGS, RULES
-from tests.cluster import Cluster, event, wait_until
+from tests.cluster import Cluster, event, wait_for_all_clear, wait_until
 from tests.s3 import S3, Fault
 from tests.serving.reading import ok, save
 from tests.spread import in_first_share
@@ -162,7 +162,7 @@ def test_a_copy_of_a_running_cluster_deletes_none_of_its_objects(start_cluster, 
         time.sleep(8)
         wait_until(lambda: all("a copy of this cluster" in problems(each) for each in (cluster, copy)), "both alarms")
     assert len(story.raw_log(cluster, START, END)) == 1
-    wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
+    wait_for_all_clear(cluster)
 
 
 def test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects(start_cluster, s3: S3, tmp_path):
@@ -179,7 +179,7 @@ def test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_obje
         wait_until(lambda: "a copy of the cluster that owns" in problems(copy), "the alarm")
         s3.server.client.delete_object(Bucket=s3.name, Key=next(key for key in s3.sizes() if key.endswith("owners/0")))
         wait_until(lambda: key_of(file) not in s3.sizes(), "the deletion")
-        wait_until(lambda: copy.status()["state"] == "healthy", "the alarm to end")
+        wait_for_all_clear(copy)
 
 
 def test_a_cluster_whose_disks_were_all_replaced_still_deletes(start_cluster, s3: S3):
@@ -232,7 +232,7 @@ def test_a_copy_with_another_archive_outlives_the_originals_objects(start_cluste
         copy.stop()
         copy.start()
         assert story.raw_log(copy, START, END) == log
-        wait_until(lambda: copy.status()["state"] == "healthy", "the copy to be healthy")
+        wait_for_all_clear(copy)
 
 
 def test_a_trickle_whose_files_keep_being_merged_still_reaches_the_bucket(start_cluster, s3: S3, monkeypatch):
@@ -261,7 +261,7 @@ def test_a_failing_bucket_costs_only_time(start_cluster, s3: S3, fault: Fault):
     s3.fault = Fault.NONE
     wait_until(lambda: cluster.get(f"/v1/receipts/{receipt}").json().get("saved"), "the late events")
     assert total(cluster) == 290
-    wait_until(lambda: cluster.status()["state"] == "healthy", "the alarms to end")
+    wait_for_all_clear(cluster)
 
 
 def test_windows_close_on_time_while_late_events_wait_for_a_hung_bucket(start_cluster, s3: S3):
@@ -301,7 +301,7 @@ def test_lost_and_damaged_objects_are_noticed_and_made_up_for(start_cluster, s3:
 
     s3.put(key_of(damaged), content)
     assert cluster.cli("cluster", "accept-loss", gone["name"]).returncode == 0
-    wait_until(lambda: cluster.status()["state"] == "healthy", "the alarms to end")
+    wait_for_all_clear(cluster)
     save(cluster, [event(name, "a0", time=start) for start in starts[:2] for name in ("e", "new")])
     assert story.total(story.counts(cluster, starts[2], END, "day")) == 5
 

@@ -9,7 +9,7 @@ from kestrel.cluster import identity
 from kestrel.meta import codec
 from tests.backup import story
 from tests.bucket.test_archive import END, QUICK, START, key_of, offload, old_files, problems
-from tests.cluster import Cluster, event, wait_until
+from tests.cluster import Cluster, event, wait_for_all_clear, wait_until
 from tests.s3 import S3
 from tests.serving.reading import save
 
@@ -87,4 +87,4 @@ def test_a_cluster_that_was_moved_for_its_upgrade_gets_to_delete(of_earlier_rele
             (file,) = wait_until(lambda: [each for each in offload(moved) if each != file], "the move")
         cut_retention(moved)
         wait_until(lambda: key_of(file) not in s3.sizes(), "the deletion")
-        wait_until(lambda: moved.status()["state"] == "healthy", "the alarm to end")
+        wait_for_all_clear(moved)

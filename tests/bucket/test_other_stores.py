@@ -13,7 +13,7 @@ from tests.backup import story
 from tests.backup.story import FLAGS, run
 from tests.bucket.test_archive import END, QUICK, START, key_of, offload, problems
 from tests.bucket.test_objects import chunks_of, described
-from tests.cluster import event, wait_until
+from tests.cluster import event, wait_for_all_clear, wait_until
 from tests.launch.certificates import make_certificates
 from tests.s3 import S3, Fault
 from tests.serving.reading import save
@@ -55,7 +55,7 @@ def test_an_outage_behind_a_proxy_is_no_loss(start_cluster, s3: S3, fault: Fault
     refusal = cluster.cli("cluster", "accept-loss", file["name"])
     assert refusal.returncode == 1 and "the bucket" in refusal.stderr
     s3.fault = Fault.NONE
-    wait_until(lambda: cluster.status()["state"] == "healthy", "the alarms to end")
+    wait_for_all_clear(cluster)
     assert key_of(file) in s3.sizes() and len(story.raw_log(cluster, START, END)) == 1
 
 

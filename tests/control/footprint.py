@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.cluster import Cluster, wait_until
+from tests.cluster import Cluster, wait_for_all_clear
 from tests.control.traffic import Traffic
 
 
@@ -49,7 +49,7 @@ def pauses(cluster):
         traffic.flows(200)
         longest("no change", lambda: time.sleep(5))
         longest("restart of a leader", restart)
-        wait_until(lambda: cluster.status()["state"] == "healthy")
+        wait_for_all_clear(cluster)
         longest("drain of a leader", lambda: cluster.cli("cluster", "drain", cluster.leader(0), "--wait", check=True))
 
 

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.cluster import event, wait_until
+from tests.cluster import event, wait_for_all_clear, wait_until
 from tests.control.suggestions import shell, suggested
 from tests.control.traffic import Traffic
 
@@ -61,7 +61,7 @@ def test_draining_one_of_three_keeps_its_copies_and_says_why(start_cluster):
     wait_until(lambda: "n1" not in [partition["leader"] for partition in cluster.status()["partitions"]])
     assert voting(cluster) == {"n0", "n1", "n2"}
     succeeds(cluster, "undrain", "--machine", "n1")
-    wait_until(lambda: cluster.status()["state"] == "healthy")
+    wait_for_all_clear(cluster)
 
 
 def test_nodes_that_are_gone_are_replaced_until_no_original_is_left(start_cluster):

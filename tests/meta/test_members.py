@@ -10,7 +10,7 @@ import pytest
 from kestrel.errors import Unavailable
 from kestrel.meta.etcd import EtcdStore
 from kestrel.meta.store import Quorum
-from tests.cluster import Etcd, event, wait_until
+from tests.cluster import Etcd, event, wait_for_all_clear, wait_until
 
 
 def quorum_of(*urls: str) -> Quorum:
@@ -99,5 +99,5 @@ def test_a_dead_member_is_reported_until_the_runbooks_steps_replace_it(etcd, sta
     monkeypatch.setenv("ETCD_INITIAL_CLUSTER_STATE", "existing")
     etcd.start(2)
     assert cluster.cli("cluster", "wait").returncode == 0
-    wait_until(lambda: cluster.status()["state"] == "healthy", "the warning to end")
+    wait_for_all_clear(cluster)
     assert cluster.send([event("e1")]).status == 200

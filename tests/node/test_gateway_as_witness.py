@@ -10,7 +10,7 @@ from kestrel.ingest.acknowledged import Acknowledged
 from kestrel.log.route import Route
 from kestrel.partition.submit import Result
 from kestrel.troubles import Troubles
-from tests.cluster import Etcd, event, wait_until
+from tests.cluster import Etcd, event, wait_for_all_clear, wait_until
 from tests.node.test_lost_disks import advice
 
 
@@ -93,7 +93,7 @@ def test_its_disk_exposes_the_loss_if_the_gateway_went_down_too(start_cluster, t
         wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
         wait_until(lambda: not kept.exists(), "the note to go")
         assert cluster.cli("cluster", "confirm").returncode == 0
-        wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
+        wait_for_all_clear(cluster)
 
 
 @pytest.mark.parametrize("is_held", [False, True], ids=["an accepted loss", "an unexplained one"])

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from kestrel.callbacks import fail_on_callback_errors
-from tests.cluster import event, wait_until
+from tests.cluster import event, wait_for_all_clear, wait_until
 from tests.storage.waiting import flip
 
 MINUTE = (time.time_ns() // 60_000_000_000 - 60) * 60_000
@@ -121,7 +121,7 @@ def test_a_full_etcd_leaves_a_paused_leader_in_place_and_is_named_as_the_cause(e
     cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
     save(cluster, "first")
     cluster.wait_healthy()
-    wait_until(lambda: cluster.status()["state"] == "healthy")
+    wait_for_all_clear(cluster)
     leader = cluster.leader(0)
     alarm = {"memberID": etcd.call(0, "maintenance/status", {})["header"]["member_id"], "alarm": "NOSPACE"}
     etcd.call(0, "maintenance/alarm", {"action": "ACTIVATE", **alarm})

@@ -13,7 +13,7 @@ from kestrel.log.logtime import PROBATION_S
 from kestrel.meta.etcd import EtcdStore
 from kestrel.names import partition_of
 from tests.backup.story import DAY, HOUR
-from tests.cluster import Etcd, Ports, event, wait_until
+from tests.cluster import Etcd, Ports, event, wait_for_all_clear, wait_until
 from tests.known_bugs.clusters import polls
 from tests.node.test_wrong_clocks import Clock, assert_recovers, assert_the_future_is_open, says
 from tests.serving.reading import ok, save, this_minute
@@ -99,7 +99,7 @@ def test_real_downtime_of_a_quiet_cluster_ends_with_the_first_client(start_clust
                 name for name in map(str, range(99)) if partition_of(name, 3) not in (0, partition_of("a1", 3))
             )
             save(cluster, [event("live", other)])
-        wait_until(lambda: cluster.status()["state"] == "healthy", "the gap to be believed", 120)
+        wait_for_all_clear(cluster)
         wait_until(lambda: ok(polls(cluster, this_minute() - HOUR))["windows"][0]["kind"] == "exact", "closing", 120)
         assert not assert_the_future_is_open(cluster)["stale"]
 

@@ -12,7 +12,7 @@ import pytest
 from kestrel.times import parse_time
 from tests.backup import story
 from tests.backup.story import DAY
-from tests.cluster import Cluster, event, wait_until
+from tests.cluster import Cluster, event, wait_for_all_clear, wait_until
 from tests.serving.reading import MINUTE, impressions, save, this_minute
 
 FLAGS = ("--partitions", "1", "--lateness", "2s", "--ahead", "2s")
@@ -85,7 +85,7 @@ def assert_recovers(cluster, start, saved):
     save(cluster, [fresh_event()])
     wait_until(lambda: not assert_the_future_is_open(cluster)["stale"], "fresh answers")
     assert sum(map(impressions, read(cluster, start, this_minute() + MINUTE)["windows"])) == saved + 1
-    wait_until(lambda: cluster.status()["state"] == "healthy", "a healthy status")
+    wait_for_all_clear(cluster)
 
 
 def test_a_leader_whose_wall_and_monotonic_clocks_jump_is_outvoted(start_cluster, tmp_path):

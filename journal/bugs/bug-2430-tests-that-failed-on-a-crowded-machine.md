@@ -1,0 +1,28 @@
+# Bug 2430: tests that failed once on a crowded machine
+
+These failed while 32 cores had a load of 57 to 170.
+
+| Test | How | Cause | State |
+|---|---|---|---|
+| `test_a_copy_with_another_archive_outlives_the_originals_objects` | Not `healthy` within 60 s | Its log shows a new leader that lost 80% of its time, and gave up its log within a second. Status then calls it slow for 80 s, which is longer than the test waited. | All such waits now go through `wait_for_all_clear`, which outlasts those 80 s. That a sound machine is called slow is bug 1592. |
+| `test_every_promise_holds_through_an_upgrade_of_spread_partitions`, twice | The load ended before the upgrade did; no recovery within 150 s | In the second, loops lost 70% of their time, and leaders kept moving for slowness. | Open, as bugs 1592 and 1763. |
+| The garbling case in `tests/bucket/test_archive.py` | A timeout | Not found. It may be the first row's. | Open |
+| The resend test in `test_hanging_identities.py` | Failed at a load of 170 | Not found | Open |
+
+## A test that checks too little
+
+`test_closing_never_waits_for_a_replay_that_is_far_behind` bounds a list that stays empty, and it passes with `HELD_RECORDS` at 10⁹. A model that wrote none of the code found that. It is as weak in 0.7.0, and is not yet mended.
+
+## Leads that nobody has run
+
+Models that wrote none of the code read these in the fixes of 0.8.0:
+
+- Holds are keyed by log, so another stripe's late mark may raise a second alarm after `confirm`.
+- A consumer's packed marks are unsigned, so they are `foreign` to a new cluster with the old secret.
+- Lost invalid events alone may freeze a period, and nothing names a frozen period to the operator.
+- `_expire_former` may delete a whole order within its week, if the cut came before the move.
+- A books file that can never be read may block `cluster wait`.
+- Bug 2295 may also hit a daily budget, if the lost period ends within a day.
+- A list in several columns that has no heading, and begins with `agent`, loses that row.
+- Accepting a rule's errors frees no room among the 10,000 advertisers that can have reports.
+- Restores and evidence are untested with the reports of bug 135.

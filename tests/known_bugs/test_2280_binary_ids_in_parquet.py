@@ -1,0 +1,19 @@
+"""Bug 2280: bytes in a Parquet file that happen to be UTF-8 are cleaned as text."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from kestrel.cli.main import main
+from tests.known_bugs.expecting import known_bug, require
+from tests.loading.test_sources import load  # noqa: F401
+
+
+@known_bug("stored ids and digests depend on that reading")
+@pytest.mark.parametrize("flags", [[], ["--clean"]])
+def test_binary_ids_all_count(load, flags):  # noqa: F811
+    same = {"type": "click", "advertiser": load.name, "campaign": "c", "time": load.minute}
+    rows = [{"id": each, **same} for each in (b"A", b"A ", b" A", b"AB")]
+    pq.write_table(pa.Table.from_pylist(rows), load.folder / "ids.parquet")
+    main(["import", "ids.parquet", *flags])
+    require(load.clicks == 4, f"4 clicks count as {load.clicks}")
