@@ -5,7 +5,8 @@ These failed while 32 cores had a load of 57 to 170.
 | Test | How | Cause | State |
 |---|---|---|---|
 | `test_a_copy_with_another_archive_outlives_the_originals_objects` | Not `healthy` within 60 s | Its log shows a new leader that lost 80% of its time, and gave up its log within a second. Status then calls it slow for 80 s, which is longer than the test waited. | All such waits now go through `wait_for_all_clear`, which outlasts those 80 s. That a sound machine is called slow is bug 1592. |
-| `test_every_promise_holds_through_an_upgrade_of_spread_partitions`, twice | The load ended before the upgrade did; no recovery within 150 s | In the second, loops lost 70% of their time, and leaders kept moving for slowness. | Open, as bugs 1592 and 1763. |
+| `test_every_promise_holds_through_an_upgrade_of_spread_partitions`, three times | The load ended before the upgrade did; twice no recovery within 150 s | Three nodes lead 24 logs. Their loops lost up to 70% of their time, also while all ran 0.7.0, and 24 of 57 terms began for slowness. | The test now runs `alone`. That a starved cluster recovers so slowly stays open, as bugs 1592 and 1763. |
+| `test_a_lack_of_memory_ends_only_that_connection` | A reset | By reading, the planted error also hit the other connection, while it dropped the end of its refused body. | The error is now planted only where there is new input. |
 | The garbling case in `tests/bucket/test_archive.py` | A timeout | Not found. It may be the first row's. | Open |
 | The resend test in `test_hanging_identities.py` | Failed at a load of 170 | Not found | Open |
 

@@ -86,8 +86,14 @@ def test_a_sender_that_has_set_a_deadline_is_never_left_unread(stage):
 
 def test_a_lack_of_memory_ends_only_that_connection(stage):
     """Bug 1751. An error in the loop's callback would end the node."""
+
+    def peek(client, most, real=unread.peek):
+        if real(client, most):  # The other connection may still be dropping its refused body.
+            raise MemoryError
+        return b""
+
     failing, staying = refused_client(stage), refused_client(stage)
-    with patch.object(unread, "peek", side_effect=MemoryError):
+    with patch.object(unread, "peek", peek):
         assert failing.send(post("failed", LONG)[:1000]).is_ended()
     assert staying.send(post("stayed", LONG)).read().json["saved"] == LONG
 

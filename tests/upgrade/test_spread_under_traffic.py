@@ -2,7 +2,11 @@
 
 import re
 
+import pytest
+
 from tests.history_check.running import passing_check
+
+pytestmark = pytest.mark.alone
 
 
 def test_every_promise_holds_through_an_upgrade_of_spread_partitions(previous):
