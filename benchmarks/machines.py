@@ -214,7 +214,7 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
             if index < len(run.faults):
                 jobs.append(apply_fault(plan, index, roots))
             jobs.append(profiles.watch(plan, roots[0], data if run.profile else None, processes))
-            jobs.append(profiles.watch_loops(plan, roots[0], loops))
+            jobs.append(profiles.watch_loops(plan.start, int(plan.load.duration), roots[0], loops))
 
         async def observe() -> None:
             seconds = scrapes.rises(lambda: kernel_counters(host), plan.start, int(plan.load.duration))

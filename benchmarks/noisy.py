@@ -3,6 +3,8 @@
     python -m benchmarks.noisy --seed 2
     python -m benchmarks.noisy --seed 2 --slow 0                    # the same without noise
     python -m benchmarks.noisy --kind quota --trace
+    python -m benchmarks.noisy --slow 0 --delay 0.12                # slack: the most delay at which it is carried
+    python -m benchmarks.noisy --slow 0 --profile samples           # tables of where the time goes
     taskset -c 0-15 python -m benchmarks.noisy --nodes 6 --slow 1   # half the load, on half the cores
 
 In each spell the seed chooses other nodes. The load is 1.4 million events a second for twelve nodes, and in proportion
@@ -32,9 +34,11 @@ from pathlib import Path
 
 import aiohttp
 
-from benchmarks import slowing, surroundings
+from benchmarks import machines, profiles, scrapes, slowing, surroundings, where
+from benchmarks.observed import Observed
 from kestrel.bench import tls
 from kestrel.bench.cluster import LocalCluster, local_cluster
+from kestrel.bench.measures import Measures
 from kestrel.bench.plan import sleep_until
 from kestrel.bench.processes import run_loop
 
@@ -50,6 +54,7 @@ _PACE = re.compile(r"^kestrel_event_loop_(?:busy_ratio|lost_ratio|wait_seconds) 
 _CONNECTIONS = re.compile(r"^kestrel_http_(?:connections|streams) (\S+)", re.MULTILINE)
 _OVERLOAD = re.compile(r"^kestrel_overload_level (\S+)", re.MULTILINE)
 _WAITS = re.compile(r'^kestrel_(ingest|feed)_wait_seconds_bucket{le="(\S+)",stage="(\w+)"} (\S+)', re.MULTILINE)
+_REFUSALS = re.compile(r'^kestrel_ingest_(refusals|shed_requests)_total{cause="(.+)"} (\S+)', re.MULTILINE)
 _SLOWED = " IS SLOWED"
 
 Trace = list[tuple[float, str]]
@@ -138,6 +143,32 @@ def describe_waits(before: list[str], after: list[str]) -> str:
     return ", ".join(f"{each} {quantile_ms(buckets, each, 0.5)}/{quantile_ms(buckets, each, 0.99)}" for each in stages)
 
 
+def describe_refusals(before: list[str], after: list[str]) -> str:
+    causes = Counter[str]()
+    for pair in filter(all, zip(before, after, strict=True)):
+        for sign, metrics in zip((-1, 1), pair, strict=True):
+            for kind, cause, count in _REFUSALS.findall(metrics):
+                causes[f"{'events' if kind == 'refusals' else 'requests'} for {cause}"] += sign * int(float(count))
+    return ", ".join(f"{count:,} {cause}" for cause, count in causes.most_common() if count)
+
+
+async def observe(cluster: LocalCluster, start: float, seconds: int, samples: Path) -> Observed:
+    seen = Observed("this machine", (), Measures(), {}, [], [], {})
+    seen.seconds, *_ = await asyncio.gather(
+        scrapes.rises(lambda: machines.kernel_counters("localhost"), start, seconds),
+        profiles.watch_between(start, start + seconds, cluster.pid, samples, seen.processes),
+        profiles.watch_loops(start, seconds, cluster.pid, seen.loops),
+    )
+    return seen
+
+
+def describe_profile(seen: Observed, start: float, figures: dict) -> Iterator[str]:
+    traces = where.Traces([seen], start)
+    yield from (*where.tables(traces), "", *where.seconds(traces, figures))
+    yield from machines.node_lines(seen, {})
+    yield from profiles.lines([used for used in seen.processes if used.kind == "node"])
+
+
 def quantile_ms(buckets: Buckets, stage: str, share: float) -> int:
     """Interpolated within its bucket."""
     rank, lower, below = share * buckets[stage, math.inf], 0.0, 0
@@ -174,6 +205,7 @@ def summary(figures: dict) -> dict:
         "ok": figures["ok"],
         "failures": figures["failures"][:2],
         **{name: figures[name] for name in ("offered_per_s", "saved_per_s", "refused_percent")},
+        "requests_for_each_batch": figures.get("requests_for_each_batch"),
         "cores": round(sum(figures["cores"].values()), 1),
         "memory_mib": figures["over_time"][-1]["memory_mib"],
         "generator_lag_p99_ms": figures["generator"]["lag_p99_ms"],
@@ -189,7 +221,9 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     trace, changes = Trace(), Trace()
     flags = [f"--nodes={args.nodes}", f"--port={args.port}", f"--lateness={LATENESS_S}s", "--ahead=5s"]
     flags += [f"--partitions={args.partitions}"] if args.partitions else []
-    async with local_cluster(folder, flags + tls.certify_loopback(folder), kestrel=[args.kestrel]) as cluster:
+    inside = profiles.environment(folder) | ({"KESTREL_DELAY_S": str(args.delay)} if args.delay else {})
+    kestrel = ["env", *map("=".join, inside.items() if args.profile or args.delay else ()), args.kestrel]
+    async with local_cluster(folder, flags + tls.certify_loopback(folder), kestrel=kestrel) as cluster:
         access, start = cluster.access(), math.ceil((time.time() + args.prepare) / 60) * 60 + WARM_UP_S
         command = [args.generator, "bench", "--json", f"--url={','.join(access.gateways)}", f"--pid={cluster.pid}"]
         command += [f"--seed={args.seed}", f"--start-at={start * 1000}", f"--duration={args.seconds:g}s", "--batch=62"]
@@ -204,13 +238,14 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
         following = follow_leaders(cluster, start, start + args.seconds, changes, trace)
         beside = disturb(cluster, start, args, trace), following
         late_in_spells = [(number + 0.7) * args.spell for number in range(int(args.seconds // args.spell))]
-        scrapes = [asyncio.create_task(scrape(cluster, start + at)) for at in (-1, args.seconds, *late_in_spells)]
+        scraping = [asyncio.create_task(scrape(cluster, start + at)) for at in (-1, args.seconds, *late_in_spells)]
         watching = asyncio.create_task(surroundings.watch(folder, start, int(args.seconds)))
-        tasks: list[asyncio.Task] = [*map(asyncio.create_task, beside), *scrapes, watching]
+        observing = [asyncio.create_task(observe(cluster, start, int(args.seconds), folder))] if args.profile else []
+        tasks: list[asyncio.Task] = [*map(asyncio.create_task, beside), *scraping, *observing, watching]
         try:
             output, _ = await bench.communicate()
             if output:
-                await asyncio.wait(scrapes)
+                await asyncio.wait(scraping + observing)
         finally:
             if bench.returncode is None:
                 bench.terminate()
@@ -226,12 +261,16 @@ async def measure(args: argparse.Namespace, bench_flags: list[str], folder: Path
     lines = [each for each in all_lines if -1 <= each[0] - start <= args.seconds]
     for at, text in lines if args.trace else ():
         print(f"{at - start:7.3f}  {text}")
-    (before, after, *samples), seconds = (each.result() for each in scrapes), watching.result()
+    (before, after, *samples), seconds = (each.result() for each in scraping), watching.result()
+    for task in observing:
+        print(*describe_profile(task.result(), start, figures), sep="\n")
+        task.result().write(args.profile)
     print("each loop's busy %, lost %, wait in ms and senders (! for each level of overload):")
     for sample in samples:
         print(*map(describe_loop, sample))
     print("seconds that slowed nodes led:", *slow_leads(all_lines, args.spell))
     print("waits, p50/p99 in ms:", describe_waits(before, after))
+    print("refused:", describe_refusals(before, after))
     print("freshness p99 by second, ms:", *(round(row["freshness_p99_ms"] or 0) for row in figures["by_second"]))
     print(surroundings.describe(seconds))
     about = {
@@ -259,6 +298,8 @@ def main() -> int:
     add("--spell", type=float, default=15, help="seconds until others are slow instead (default: %(default)s)")
     add("--seconds", type=float, default=60, help="the measured time (default: %(default)s)")
     add("--prepare", type=float, default=30, help="the least seconds to seed and connect (default: %(default)s)")
+    add("--delay", type=float, default=0, help="seconds by which each leader's answer is held back")
+    add("--profile", type=Path, metavar="FILE", help="print where the time goes, and keep the samples in this file")
     add("--seed", type=int, default=1)
     add("--nodes", type=int, default=NODES)
     add("--partitions", type=int, help="default: that of `kestrel up`")

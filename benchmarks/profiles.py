@@ -94,12 +94,12 @@ async def watch_between(start: float, end: float, root: int, samples: Path | Non
         found.append(used)
 
 
-async def watch_loops(plan: Plan, root: int, found: dict[str, list[Clocks]]) -> None:
+async def watch_loops(start: float, seconds: int, root: int, found: dict[str, list[Clocks]]) -> None:
     """Reads each node's main thread at the start, and after each second."""
-    await sleep_until(plan.start)
+    await sleep_until(start)
     nodes = {_node_of(process): process for process, kind in CpuMeter([root]).kinds.items() if kind == "node"}
-    for second in range(int(plan.load.duration) + 1):
-        await sleep_until(plan.start + second)
+    for second in range(seconds + 1):
+        await sleep_until(start + second)
         for name, process in nodes.items():
             with suppress(OSError, psutil.Error):
                 main = next(each for each in process.threads() if each.id == process.pid)

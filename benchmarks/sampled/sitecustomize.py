@@ -75,3 +75,8 @@ def _report(*_: object) -> None:
 
 for _offset, _handler in enumerate((_begin_sampling, _begin_counting, _report), 1):
     signal.signal(signal.SIGRTMIN + _offset, _handler)
+
+if "KESTREL_DELAY_S" in os.environ and sys.orig_argv[3:5] == ["kestrel", "node"]:
+    import delaying
+
+    delaying.begin(float(os.environ["KESTREL_DELAY_S"]))

@@ -214,6 +214,7 @@ def figures_of(plan: Plan, measures: Measures, ledgers: list[Ledger]) -> Figures
         "offered_per_s": _ratio(sums.get("offered", 0), duration),
         "saved_per_s": _ratio(saved, duration),
         "refused_percent": round(100 * sums.get("refused", 0) / max(1, sums.get("attempted", 0)), 4),
+        "requests_for_each_batch": round(sums.get("requests", 0) / max(1, sums.get("batches", 0)), 3),
         "longest_pause_ms": round(1000 * measures.peaks.get("pause", duration), 1),
         **{name: int(sums.get(name, 0)) for name in _TALLIES},
         **{f"{name}_ms": _latency(measures.overall(name)) for name in latencies},

@@ -141,6 +141,8 @@ class Traffic:
         complete = not outcome.refused and not outcome.unconfirmed
         if plan.measures(now):
             measures.add("attempted", len(batch.rows))
+            measures.add("requests")
+            measures.add("batches", complete)
             if not batch.copy:
                 measures.add(plan.series("saved", now), outcome.saved + len(outcome.pending))
             if not complete:
