@@ -12,14 +12,16 @@ import pytest
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch, Exemption, Rules
-from kestrel.counting.screening import check_rules, screen
+from kestrel.counting.screening import Finding, check_rules, screen
 from kestrel.errors import Invalid
+from kestrel.partition.screen import Screen
 from kestrel.settings import END_OF_TIME
 from tests import cluster as clusters
 from tests.cluster import wait_until
 from tests.counting import hostile_rules
 from tests.counting.hostile_rules import BACKTRACKS, FATAL
 from tests.counting.traffic import MINUTE, columns_of, counts_of, event
+from tests.slowpath.world import World
 
 RULES = {"custom": {"hostile": {}}}
 EPOCH = Epoch(2, Rules(**RULES))
@@ -39,6 +41,13 @@ def test_screening_finds_just_the_events_at_fault(agent):
 def test_a_rule_that_fails_on_many_different_events_is_given_up():
     events = columns_of([event(user_agent=f"segfaults {number}") for number in range(100)])
     assert screen(EPOCH, events, 0, END_OF_TIME, 5) == [("hostile", None, 6)]
+
+
+def test_a_leader_bears_forty_failed_calls_in_a_minute_however_the_events_come(tmp_path):
+    leader, timeline = Screen(), World(tmp_path).timeline
+    for second in 0, 10, 20:
+        leader.decide(timeline, [], [(2, Finding("hostile", [], 12))], second)
+    assert [leader.job(timeline, [], [], second).patience for second in (20, 60, 61, 81)] == [4, 4, 16, 40]
 
 
 def test_a_rule_that_hangs_on_a_bare_event_is_refused():

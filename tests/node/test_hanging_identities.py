@@ -35,6 +35,12 @@ class Frail(AsLogged):
         return super().blocked(events)
 """
 FAILURES = "hangs", "raises", "crashes", "returns nothing"
+IMPATIENT = """
+from kestrel.partition import screen
+
+screen.FAILED_CALLS = 0
+"""
+"""Startup code. Slow leaders get a body in pieces, and none of them may meet the usual 40 failures in one minute."""
 
 
 @pytest.fixture
@@ -102,7 +108,8 @@ def test_events_of_the_minutes_before_its_own_are_tried_too(start, replays):
 
 
 @pytest.mark.parametrize("age", [0, 60])
-def test_a_resend_counts_once_after_a_suspension(start, age):
+def test_a_resend_counts_once_after_a_suspension(start, tmp_path, age):
+    with_startup_code(tmp_path, AT_ORDINARY_PRIORITY + IMPATIENT)
     cluster, minute = start("--partitions", "1"), this_minute() - age * MINUTE
     number = order(cluster, definition=2, replay_from=minute - MINUTE)
 

@@ -1,7 +1,7 @@
 """Scripts for what random faults don't reach: lost disks, long outages, missing rules and obstructed work."""
 
 import asyncio
-from itertools import pairwise
+from itertools import count, pairwise
 from unittest.mock import patch
 
 import msgspec
@@ -245,13 +245,22 @@ def unreplayed(timeline):
 
 @pytest.mark.parametrize("paused", [False, True])
 def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
-    held = []
+    held, behind = [], []
+
+    async def plan_last_round(timeline, *arguments):
+        behind.append(unreplayed(timeline))
+        return await last_round.plan_last_round(timeline, *arguments)
+
+    async def send_late(scene):
+        for batch in count():
+            await scene.sender.send([scene.event(f"{batch}-{n}", scene.world.start_ms - 120_000) for n in range(10)])
+            await asyncio.sleep(1)
 
     async def starved(process, lane, function):
         if function is count_range and lane == "step":
             held.append(max(unreplayed(p.timeline) for p in process.partitions.values()))
         elif function is count_range:
-            await asyncio.sleep(6)
+            await asyncio.sleep(3)  # No round would end if a task outlasted the 5 s of a simulated call.
 
     async def story(world):
         scene, epoch = Scene(world), Epoch(2, Rules(("p1",)))
@@ -259,19 +268,24 @@ def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
         order(world, epoch)
         timeline = leading(world, scene.number).timeline
         await soon(lambda: timeline.replay and timeline.replay.rounds)
-        with jobs_go_through(starved), patch.object(last_round, "HELD_RECORDS", 5):
-            sending = asyncio.create_task(Sender(world).run(150))
+        with jobs_go_through(starved):
+            sending = asyncio.create_task(send_late(scene))
             await soon(lambda: timeline.archived - timeline.replay.counted > 5 and timeline.replay.gaps(), 100)
             order(world, epoch, activated=True)
             await soon(lambda: leading(world, scene.number).replaying.locked(), 100)
             order(world, epoch, activated=True, paused=paused)
             await asyncio.sleep(45)
+            order(world, epoch, activated=True)
+            await soon(lambda: behind, 300)
+            assert behind[0] > 5
+            exact_until = timeline.exact_until
+            await soon(lambda: timeline.exact_until > exact_until, 70)
             sending.cancel()
+            await soon(lambda: timeline.replay is None, 60)
         assert max(held, default=0) <= 5
-        order(world, epoch, activated=True)
-        await soon(lambda: leading(world, scene.number).timeline.replay is None, 60)
 
-    simulate(SEED, story)
+    with patch.object(last_round, "HELD_RECORDS", 5), patch.object(replay, "plan_last_round", plan_last_round):
+        simulate(SEED, story)
 
 
 def test_a_replay_names_what_it_waits_for_and_forgets_it_once_a_task_succeeds():
