@@ -249,6 +249,16 @@ def test_a_table_takes_the_amounts_and_dates_that_events_do():
     assert (two["cpm"], two["cpc"]) == ("2", "50")
 
 
+def test_two_cells_are_two_amounts_if_the_flag_says_so_or_the_row_reads_no_other_way(tmp_path):
+    path, meant = str(tmp_path / "a.csv"), {"day": "12", "total": "500"}
+    for text, notation in [
+        ("advertiser,currency,daily_budget,total_budget\na,USD,12,500\n", {"decimal": "point"}),
+        ("advertiser,daily_budget,total_budget,currency\na,12,500,USD\n", {}),
+        ('advertiser,currency,daily_budget,total_budget\na,USD,"12","500"\n', {}),
+    ]:
+        assert read(path, text, **notation)[0]["budgets"] == meant
+
+
 def test_no_budget_or_credit_is_taken_for_a_thousandth(cluster, client):
     succeed(cluster, "invoice", "rates", "grouped", "--currency=EUR", "--cpc=0,40")
     for words in ["rates", "grouped", "--daily-budget=5.000"], ["credit", "grouped", "5.000", "--id=t"]:
@@ -299,6 +309,8 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
         ("a.csv", "advertiser;cpm;cpc\na;1.500;0,40\n", "the cpm '1.500' is ambiguous"),
         ("a.csv", "advertiser,daily_budget,total_budget\na,10,000\n", "line 2: a comma splits 10,000"),
         ("a.csv", "advertiser,daily_budget,total_budget\na,1,500\n", "1,500 may be one daily_budget"),
+        ("a.csv", "advertiser,cpc,daily_budget,total_budget\na,0.40,12,500\n", "12,500 may be one daily_budget"),
+        ("a.csv", "advertiser,daily_budget,total_budget,cpc\na,120,500.50,none\n", "120,500.50 may be one daily"),
         ("a.csv", "advertiser,currency,cpm,cpc\na,EUR,2,50\n", "2,50 may be one cpm"),
         ("a.csv", "advertiser,currency,cpc,note\na,EUR,0,4\n", "0,4 may be one cpc"),
         ("a.csv", "advertiser,currency,cpc,from\na,EUR,1,01/02/2027\n", "line 2: from: .* is ambiguous"),

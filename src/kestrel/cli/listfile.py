@@ -31,6 +31,8 @@ _COUNTED = re.compile(r"^#\d|[,;\t]\d+(?:[,;\t]|$)")
 """A report's row, whose name may begin with #."""
 _PRODUCT = re.compile(r"[A-Za-z]/\d")
 """As in FarmBot/2, which no heading has."""
+_REMARK = re.compile(r"why|(?:reason|note|comment|remark|description)s?", re.IGNORECASE)
+_FIGURE = re.compile(r'[\s"]*\d[-\d.,:/%TZ\s"]*')
 _FORMULA = re.compile(r'="+([^"]*)"')
 """How a spreadsheet is told that a number is text."""
 
@@ -80,6 +82,11 @@ def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, 
             columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell)]
             if not columns and number == first[0][0] and sum(bool(cell.strip()) for cell in heading) > 1:
                 columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell, short=True)]
+                if columns and not _heads_others(heading, lines[number - 1 + used :], delimiter):
+                    raise Invalid(
+                        f"{path}, line {number}: {heading[columns[0]].strip()!r} may be a heading or an entry; "
+                        "give the file the heading user_agent"
+                    )
             if len(heading) == 1 or not columns:
                 continue
             if len(columns) > 1:
@@ -87,6 +94,18 @@ def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, 
             note(f"{path}: reading the column {heading[columns[0]].strip()!r}, below line {number}.")
             return _cells(path, lines, number - 1 + used, delimiter, columns[0], len(heading))
     return None
+
+
+def _heads_others(row: list[str], below: list[str], delimiter: str) -> bool:
+    """Whether another of its cells is a heading: a known one, or a word above nothing but numbers and dates."""
+    rows = [line.rsplit(delimiter, len(row) - 1) for line in below if line.strip(",;\t ")]
+    for at, cell in enumerate(row):
+        if _REMARK.fullmatch(cell.strip()) or any(_is_heading(rule, cell) for rule in LISTS):
+            return True
+        cells = [each[at] if at < len(each) else "" for each in rows]
+        if cells and cell.strip()[:1].isalpha() and all(map(_FIGURE.fullmatch, cells)):
+            return True
+    return False
 
 
 def _row(lines: list[str], at: int, delimiter: str) -> tuple[list[str], int]:

@@ -42,7 +42,7 @@ _LOOKS_OF = {"currency": r"[A-Za-z]{3}", "tz": r"UTC|[A-Z]\w+/\S+"} | dict.fromk
     (*PRICES, *BUDGET_COLUMNS), r"\W?\d[\d.,]*"
 )
 """What tells a row from a title."""
-_SPLIT = re.compile(r"\d\d?,\d\d|\d,\d{3}(\.\d+)?")
+_SPLIT = re.compile(r"\d\d?,\d\d|\d{1,3},\d{3}(\.\d+)?")
 """Two cells that may well be one amount, in a row that leaves off its last cell."""
 _SURELY_SPLIT = re.compile(r"\d+,0\d+(\.\d+)?")
 
@@ -268,16 +268,24 @@ def _rows(name: str, notation: Notation) -> Iterator[tuple[str, dict[str, str]]]
 
 
 def _refuse_split_amounts(source: str, columns: list[str], cells: list[str], line: str, notation: Notation) -> None:
-    for (column, following), pair in zip(pairwise(columns), map(",".join, pairwise(cells)), strict=False):
+    pairs = zip(pairwise(columns), map(",".join, pairwise(cells)), strict=False)
+    for at, ((column, following), pair) in enumerate(pairs):
         if column in (*PRICES, *BUDGET_COLUMNS) and pair in line:
             is_likely = _SPLIT.fullmatch(pair) or (following in _REMARKS and re.fullmatch(r"\d+,[\d.]+", pair))
-            if is_likely and notation.decimal != "point" and not _SURELY_SPLIT.fullmatch(pair):
+            reads_two_ways = is_likely and _could_fill(cells[at + 2 :], columns[at + 1 :])
+            if reads_two_ways and notation.decimal != "point" and not _SURELY_SPLIT.fullmatch(pair):
                 raise Invalid(
                     f"{source}: {pair} may be one {column}, or two cells; put one amount in double quotes and write "
                     "the row's empty cells, or pass --decimal point for two"
                 )
             if _SURELY_SPLIT.fullmatch(pair):
                 raise Invalid(f"{source}: a comma splits {pair}; put it in double quotes, and write the empty cells")
+
+
+def _could_fill(cells: list[str], columns: list[str]) -> bool:
+    """False if a word such as a currency would be a price or a budget."""
+    amounts = (cell for cell, column in zip(cells, columns, strict=False) if column in (*PRICES, *BUDGET_COLUMNS))
+    return not any(cell.strip()[:1].isalpha() and limit_of(cell) for cell in amounts)
 
 
 def _is_row(cells: list[str], columns: list[str]) -> bool:
