@@ -255,8 +255,9 @@ class Ingest:
         exchanges, arrived = self._arrived
         direct_work, taken = sum(direct.sizes) + REQUEST_WORK * len(direct.sizes), direct.exchanges
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
-        turns_are_costly = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
-        turns_are_costly |= len(self._awaited_by) <= FEW_LEADERS and self.strain() > STRAINED
+        is_strained = self._overload.level is Level.EVENTS or self.strain() > STRAINED
+        leaders = len(self._awaited_by)
+        turns_are_costly = leaders >= MANY_LEADERS or (leaders <= FEW_LEADERS and is_strained)
         if self.bulk.has_waiting or self.bulk.is_overloaded(now):
             turns_are_costly = False  # That load is not the live senders'.
             self._window.note_senders([each.head.sender.connection for each in (*taken, *exchanges)], now)
@@ -272,7 +273,7 @@ class Ingest:
         work, exchanges = direct_work + work, taken + exchanges
         bulk_work, places = self._decode_freed()  # Last, since a partition that is short of credit takes the first.
         offered = direct_work + bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
-        if len(self._awaited_by) <= FEW_LEADERS and not self._is_shedding:
+        if leaders <= FEW_LEADERS and not self._is_shedding:
             unanswered = len(exchanges) + sum(len(group.exchanges) for group in self._inflight)
             self._linger.note_unanswered(unanswered, self._connections(), now)
         self._linger.update(exchanges, offered, self._connections(), turns_are_costly, now)

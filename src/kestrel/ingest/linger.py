@@ -22,9 +22,10 @@ SHARE_OF_SENDERS = 0.45
 SHARE_WHEN_COSTLY = 0.7
 """A node that is short of CPU keeps a whole tick up to this share. Shorter turns would only slow it further."""
 MANY_LEADERS = 40
-"""With so many, or while events are shed, a gateway with enough senders lingers for two ticks."""
+"""With so many, a gateway with enough senders lingers for two ticks."""
 STRAINED, FEW_LEADERS = 0.1, 6
-"""So does a node above this strain in a small cluster. In a large one, that cost 270 ms and saved no CPU."""
+"""So does a node of a small cluster that is above this strain, or sheds events. In a large cluster, senders would lose
+more time than the node saves."""
 _NEARLY_ALL = 0.8
 _SHORTEST_S = TICK_S / 8
 
