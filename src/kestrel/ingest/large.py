@@ -17,7 +17,6 @@ from kestrel.ingest.bulk import Bulk
 from kestrel.ingest.deadlines import Hurried, is_answered
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.rejections import SEARCHED_BYTES, causes_of
-from kestrel.ingest.surges import DOMINANT_SHARE
 from kestrel.overload import REFUSE_AFTER_S
 from kestrel.partition.submit import Result
 from kestrel.timeline.stripes import home_of
@@ -26,7 +25,7 @@ log = logging.getLogger(__name__)
 
 _PIECE_BYTES = 512 * limits.KIB
 """A body has one piece in flight for each log."""
-_BODIES_FOR_A_DOMINANT_LOG = 2
+_DOMINANT_SHARE, _BODIES_FOR_A_DOMINANT_LOG = 0.75, 2
 
 
 class _WholeBody:
@@ -83,7 +82,7 @@ def _dominant_logs(chunks: list[Chunk]) -> set[int]:
     sizes = Counter[int]()
     for chunk in chunks:
         sizes[home_of(chunk.partition)] += chunk.size
-    homes = {home for home, size in sizes.items() if DOMINANT_SHARE < size / sizes.total() < 1}
+    homes = {home for home, size in sizes.items() if _DOMINANT_SHARE < size / sizes.total() < 1}
     return {chunk.partition for chunk in chunks if home_of(chunk.partition) in homes}
 
 

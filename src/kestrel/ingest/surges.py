@@ -13,8 +13,9 @@ from kestrel.partition.credits import LEAST_BYTES, TARGET_S
 
 EXTRA_WAIT_S = 0.06
 """By how much a surge may make its log slower than those of other partitions, which count as at least this slow."""
-DOMINANT_SHARE, LEAST_EVENTS = 0.75, 20
-"""A request can be part of a surge if more than this share of its events, and this many, are for one partition."""
+DOMINANT_SHARE, LEAST_EVENTS = 0.9, 20
+"""A request can be part of a surge if more than this share of its events, and this many, are for one partition. Where
+a partition has two thirds of all events, one mixed request in twenty has over three quarters by chance."""
 CAUSE = "surge"
 _CEILING_GROWTH = 1.002
 """With each answer. So it doubles in about 20 s."""
