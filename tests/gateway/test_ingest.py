@@ -237,8 +237,25 @@ def test_a_silent_partitions_queue_is_bounded(monkeypatch, long_deadline):
         assert [held.read().status, also_held.read().status] == [200, 200]
 
 
-def test_events_beyond_a_leaders_credit_are_refused_at_once_and_only_those(web, stage, long_deadline):
-    stage.credit = 100_000
+def test_a_passing_shortage_refuses_nothing_and_a_lasting_one_all_beyond_the_credit(web, stage, long_deadline):
+    def send(name, size):
+        queued, asked = stage.dispatcher.queued_bytes, begin(web, event(name, 2, note="x" * size))
+        eventually(lambda: stage.dispatcher.queued_bytes > queued)
+        return asked
+
+    stage.credit = 40_000
+    assert post(web, ndjson(event("first", 2))).status == 200
+    stage.paused.add("y")
+    held = [send("within", 35_000), send("beyond", 30_000)]
+    assert not stage.dispatcher.allowances(stage.ingest.now())
+    assert post(web, ndjson(event("past twice", 2, note="x" * 20_000))).json["refused"] == [0]
+    assert post(web, ndjson(event("would have fitted", 2, note="x" * 5000))).json["refused"] == [0]
+    stage.move(2, "z")
+    assert [each.read().status for each in held] == [200, 200]
+
+
+def test_events_beyond_twice_a_leaders_credit_are_refused_at_once_and_only_those(web, stage, long_deadline):
+    stage.credit = 50_000
     assert post(web, ndjson(event("first", 2))).status == 200
     stage.paused.add("y")
     held = begin(web, *(event(n, 2, note="x" * 900) for n in range(100)))

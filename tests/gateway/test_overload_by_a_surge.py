@@ -10,6 +10,7 @@ import pytest
 
 from kestrel.ingest.surges import SurgeLimit
 from tests.gateway.stage import ADVERTISERS, NOW, PARTITIONS
+from tests.gateway.test_slow_commits import on_virtual_time
 from tests.simulator.crowd import SAVE_S, Crowd, CrowdedWorld
 from tests.simulator.front import EVENT
 from tests.simulator.loop import VirtualLoop
@@ -23,10 +24,10 @@ def body_of(partitions):
     return "".join(EVENT % (n, ADVERTISERS[each], NOW, "x" * PAD) for n, each in enumerate(partitions)).encode()
 
 
-async def send(world, body, start, answers):
+async def send(world, body, start, answers, until=END_S):
     """It has a request due four times a second, and one in flight."""
     sender, due = world.connect("fleet"), start + world.random.uniform(0, EVERY_S)
-    while world.loop.time() < END_S:
+    while world.loop.time() < until:
         await asyncio.sleep(due - world.loop.time())
         response = await world.ask(sender, body)
         answers.append((due, world.loop.time(), json.loads(response.body)))
@@ -79,3 +80,16 @@ def test_with_credit_alone_they_fall_behind():
 def test_a_leaders_pause_is_no_surge(pause_s):
     mixed, surging = simulate(0, 0.1, pause_s)
     assert not any(answer["refused"] for _, _, answer in mixed + surging)
+
+
+def test_mixed_requests_are_no_surge_although_one_partition_has_four_fifths_of_some():
+    async def play(descriptor):
+        world, answers = CrowdedWorld(0, descriptor, Crowd(0, 0, False, shares_core=False)), []
+        with patch("kestrel.ingest.endpoint.time", world.loop), patch.object(SurgeLimit, "most_bytes", lambda *_: 0):
+            await send(world, body_of([0] * 32 + [1, 2] * 4), END_S - 1, answers)
+            await send(world, body_of([0] * 40), 0, own := [], until=END_S + 1)
+        return answers, own
+
+    mixed, own = on_virtual_time(play)
+    assert mixed and not any(answer["refused"] for _, _, answer in mixed)
+    assert own and all(answer["refused"] for _, _, answer in own)

@@ -131,7 +131,7 @@ def test_a_bad_wait_is_explained(web, stage, wait):
 @pytest.mark.parametrize("kind", ["click", "impression"])
 def test_the_advertiser_that_overloads_a_partition_is_refused_before_its_neighbours(web, stage, long_deadline, kind):
     neighbours = [name for n in range(100) if partition_of(name := f"b{n}", PARTITIONS) == 2][:10]
-    stage.credit = 100_000
+    stage.credit = 50_000
     assert post(web, ndjson(event("first", 2))).status == 200
     stage.paused.add("y")
     begin(web, *(event(n, 2, note="x" * 900) for n in range(100)))

@@ -85,6 +85,12 @@ def test_a_busy_gateway_with_time_to_spare_refuses_nothing(other_work):
     assert saved > 0.98 and 0.7 < busy < 0.9
 
 
+def test_an_idle_cluster_whose_commits_take_half_a_second_saves_most_events():
+    """Bug 1671."""
+    saved, busy = simulate(0.5, other_work=0.2)
+    assert saved > 0.85 and busy < 0.7
+
+
 def test_an_answer_does_not_make_saving_look_quick_for_a_moment():
     """Bug 1585."""
 

@@ -9,6 +9,7 @@ import pytest
 from kestrel import limits
 from kestrel.counting.decode import Chunk
 from kestrel.http.api import Sender
+from kestrel.ingest import dispatch
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.linger import Linger
 from kestrel.ingest.window import MOST_IN_A_TURN, TARGET_S, Window
@@ -16,6 +17,11 @@ from kestrel.partition.credits import BACKLOGGED_BYTES, Credits
 from kestrel.partition.gathering import Gathering
 from kestrel.partition.submit import Result, Submitted
 from kestrel.times import TICK_S
+
+
+@pytest.fixture
+def shortages_last(monkeypatch):
+    monkeypatch.setattr(dispatch._Queue, "is_full", lambda *_: True)
 
 
 @pytest.mark.parametrize(
@@ -124,7 +130,7 @@ def test_a_pause_of_the_gateway_leaves_the_window_open_for_its_backlog():
     ],
 )
 def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_slow(
-    short_logs, credit, usual_s, own_s, is_short_of_cpu, is_refused
+    short_logs, credit, usual_s, own_s, is_short_of_cpu, is_refused, shortages_last
 ):
     session, owner = object(), SimpleNamespace(settle=lambda *_: None)
     dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 6)
@@ -140,7 +146,7 @@ def test_decoded_events_are_not_refused_for_credit_while_the_whole_machine_is_sl
     assert dispatcher.lacks_credit(chunks[0], now) == (0 in dispatcher.allowances(now)) == is_refused
 
 
-def test_the_stripes_of_one_overloaded_partition_keep_to_their_credit():
+def test_the_stripes_of_one_overloaded_partition_keep_to_their_credit(shortages_last):
     """They are most of the logs, but say nothing about the machine (bug 1561)."""
     session, owner, stripes = object(), SimpleNamespace(settle=lambda *_: None), range(1024, 9 * 1024, 1024)
     dispatcher = Dispatcher(SimpleNamespace(leader_of=lambda _: "leader"), lambda _: session, 3)

@@ -36,6 +36,9 @@ INFLIGHT_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
 OVERDRAFT = 0.5
 """Of the credit in each second. That is 0.4 s of work, so the lightest senders keep a fifth of a slow leader."""
+PASSING_CREDITS = 2
+"""A log takes this many times its credit before the first refusal. Credit is cut after any stall, and a sender whose
+request is partly refused must send a second, which keeps it behind. See `journal/fresh-near-capacity.md`."""
 PROBE_S, PROBE_AGAIN_S = 0.3, 1.0
 """How long a probe waits for an answer, and how long after none the next may go to the same leader."""
 _HANDOVER_S = 0.1
@@ -95,7 +98,7 @@ class _Queue:
         self.unsettled: dict[PartitionBatch, None] = {}
         self.waiting: deque[PartitionBatch] = deque()
         self.unsettled_bytes = self.inflight_bytes = self.spared_bytes = 0
-        self.offered_at = self.answered_at = self.retry_at = -math.inf
+        self.offered_at = self.answered_at = self.retry_at = self.lacked_at = -math.inf
         self.failed_leader = ""
         self.series = 0
         self.inflight_by: tuple[Session | None, int] = None, 0
@@ -108,7 +111,13 @@ class _Queue:
         oldest = next(iter(self.unsettled), None)
         return not self.is_backlogged and (oldest is None or oldest.offered_at > answered_until)
 
+    def is_full(self, now: float) -> bool:
+        """Its shortage is no passing one."""
+        return self.is_backlogged or now < self.lacked_at + limits.INGEST_DEADLINE_S
+
     def allowance(self, now: float) -> int:
+        if not self.is_full(now):
+            return PASSING_CREDITS * self.credit - self.unsettled_bytes
         overdraft = self.credit * OVERDRAFT * min(now - self.offered_at, 2 * TICK_S)
         return max(self.credit - self.unsettled_bytes, int(overdraft))
 
@@ -138,8 +147,9 @@ class Dispatcher:
         """A gateway that is cut off can't expect a new leader, so it soon gives events back to be sent elsewhere."""
 
     def allowances(self, now: float) -> dict[int, int]:
-        """For each partition whose credit is short, the bytes that this turn may add."""
-        return {log: self._queues[log].allowance(now) for log in self._congested - self._waived}
+        """For each log that is full, the bytes that this turn may add."""
+        limited = ((log, self._queues[log]) for log in self._congested - self._waived)
+        return {log: queue.allowance(now) for log, queue in limited if queue.is_full(now)}
 
     def waive_credit(self, is_short_of_cpu: bool, now: float) -> bool:
         """If the gateway is short of CPU and most partitions are slow, refusing decoded events only makes that worse.
@@ -221,6 +231,7 @@ class Dispatcher:
 
     def _spare_neighbours(self, queue: _Queue, batch: PartitionBatch, now: float) -> None:
         """The advertisers that share a log with one that overloads it have as much credit again."""
+        queue.lacked_at = now
         if queue.spared_bytes >= queue.credit:
             batch.owner.settle(batch, _REFUSED, "credit")
         elif light := _refuse_some(batch, queue.neighbours.to_blame(batch.chunk, now), "credit"):
