@@ -1,5 +1,7 @@
 # Lost time: moving work off a half-slow machine
 
+0.8.0 keeps the meter, and replaces the rules for handovers: see [one decider for leaders](one-decider-for-leaders.md).
+
 ## The problem
 
 Two of twelve nodes lose half their time, and two others every 15 s (`python -m benchmarks.noisy`). Under 0.6.0 the whole cluster fell 17 s behind, with two thirds of the cores idle, and no leader moved.

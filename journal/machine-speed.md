@@ -1,5 +1,7 @@
 # Placing leaders by the speed of their machines
 
+0.8.0 deleted this, since the probe drifted and moved leaders: see [one decider for leaders](one-decider-for-leaders.md).
+
 A request touches most partitions and waits for the slowest leader. Placement evened out events a second, as if machines
 were alike, and [the slow-machine check](slow-machines.md) acts only on one that is four times behind. In between, the
 slower machines set the pace ([the profile that showed it](dividing-roles.md)).

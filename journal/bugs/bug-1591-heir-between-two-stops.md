@@ -22,4 +22,6 @@ Handovers of three logs in 60 s, with all three machines slow, one seed each:
 **Later** the rule was replaced: a follower states no less than its mean loss over the last second. The same tests pass. See [lost time](../lost-time.md#the-third-version).
 
 **Open again.** The test's two seeds were lucky. An unrelated change (bug 1018, by bisection) made seed 0 fail, so I ran seeds 0 to 23. A log moved in 10 of them with 0.7.0, and in 3 with the code of that day.
-So the fix made it rarer, and no more. The test keeps two seeds that pass, and `tests/known_bugs/test_1591_equally_slow_machines_trade_logs.py` tries 40. No count is affected.
+So the fix made it rarer, and no more. No count is affected.
+
+**Fixed in 0.8.0** by [one decider for leaders](../one-decider-for-leaders.md). No single moment decides any more: a leader's excess over its heir must add up. The test has its first seeds again, and seed 0 fails without the fix.

@@ -10,4 +10,9 @@ Status then names its processor, and its logs may move, although their steps fol
 **Fix.** Taking the children's CPU time off the loss would hide real losses wherever they run on other cores. So the loss by which a node judges itself is only capped, at the share of its cores
 that its own processes did not use. On one core that they fill, that is nothing. On many cores the cap never applies. The node still tells its leaders all that it loses, since it would be a poor heir.
 
-**Still possible:** two nodes that share one core each count the other's work as lost.
+That cap never applied on many cores, and two nodes that shared a core each counted the other's work as lost.
+
+**Fixed in 0.8.0** by [one decider for leaders](../one-decider-for-leaders.md), which deleted the cap. Waits for a core count only as far as other programs take more of the node's cores than of its peer's.
+
+**Tests.** `test_a_node_is_not_slow_for_being_crowded_by_its_own_workers` now asks for both verdicts. It had to be told who used the core, which its old figures left open. In one of its two cases the node and its workers
+used only 40% of a core for which the loop waited 75% of the time. Other programs must have had the rest, so that node is still named slow.

@@ -1,6 +1,9 @@
 # Bug 1763: a full log still moves between sound machines
 
-**Open.** It is what remains of [bug 1630](bug-1630-a-full-log-goes-to-and-fro.md).
+**Fixed in 0.8.0** by [one decider for leaders](../one-decider-for-leaders.md), which has the figures and the costs. It was not run on separate machines again.
+The test is `test_a_loss_that_follows_a_log_moves_it_once_if_mild_and_never_if_its_own_work_causes_it`.
+
+It was what remained of [bug 1630](bug-1630-a-full-log-goes-to-and-fro.md).
 
 **Seen** after that fix, on 24 machines at 2.5 million events/s: 18 handovers in 190 s, four of them of one log, which ended where its first handover had put it. The slowest leaders of that run mostly waited 15 to 24% for a core, with under 12% withheld.
 In the simulated fleet, let each of four nodes lose 22% while it leads, and 10% otherwise. Two logs then move 17 times in 200 s, against 20 before that fix, and status calls three machines slow.

@@ -33,7 +33,7 @@ The others compare verdicts with a plain dictionary and counts with a recount, a
 In the first no step was killed, and four times the memory did not end the backlog within 200 s. Only its last line was kept.
 I watched the second. The busy step worker got 0.4 of a core, and hardly ever waited for the disk. The partition changed its leader 27 times in ten minutes, 26 of them for a machine that seemed slow.
 Each change drops the steps under way, and the new leader's worker must first rebuild its fold. Windows still closed now and then, but the backlog did not shrink.
-So a backlog does not drain on machines that are that short of CPU. Those handovers look like bugs 1592 and 1702, which this fix doesn't touch.
+So a backlog does not drain on machines that are that short of CPU. Those handovers look like bugs 1592 and 1702. With [one decider for leaders](../one-decider-for-leaders.md), waits for cores that the replicas share move no log. The script has not been run on a starved machine since.
 
 - Filters stay in memory, at 3.25 bytes for each id of the remembered minutes. The sizing guide covers that at the rate that it was planned for.
 - Ids under a plugin's own identity are never spilled, nor are those that a resize holds while it loads them.

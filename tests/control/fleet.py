@@ -5,7 +5,6 @@ import contextlib
 import inspect
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,7 +14,6 @@ from kestrel.cluster.reports import NodeReport, PartitionReport
 from kestrel.cluster.view import ClusterView
 from kestrel.control.agent import Control
 from kestrel.errors import Unavailable, Unreachable
-from kestrel.log.pace import Pace
 from kestrel.log.route import Route, Voter
 from kestrel.net.rpc import Network
 from kestrel.topics import topic
@@ -61,7 +59,6 @@ class HollowNode:
         self.view = ClusterView(self.config.open_meta())
         self.network = CuttableNetwork(name, SECRET, self.view.resolve)
         self.network.handle(Ping, self._pong)
-        self.pulse = SimpleNamespace(meter=SimpleNamespace(recent=Pace()))
         self.control = Control(self)
         self.loads: dict[int, float] = {}
         self._tasks = []

@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from tests.cluster import event, wait_for_all_clear, wait_until
 from tests.control.suggestions import shell, suggested
 from tests.control.traffic import Traffic
@@ -26,10 +24,7 @@ def settles(cluster):
 
 
 def test_a_new_node_gets_work_and_a_drained_one_can_be_removed(start_cluster):
-    def is_healthy():
-        return cluster.status()["state"] == "healthy"
-
-    cluster, is_named_slow = start_cluster(*QUICK), False
+    cluster = start_cluster(*QUICK)
     with Traffic(cluster) as traffic:
         traffic.backfill()
         refused = cluster.cli("cluster", "remove", "n0")
@@ -42,16 +37,8 @@ def test_a_new_node_gets_work_and_a_drained_one_can_be_removed(start_cluster):
         cluster.wipe("n0")
         wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n0").status == 200, "the removal")
         traffic.flows()
-        try:
-            wait_until(is_healthy, "a healthy cluster")
-        except TimeoutError:
-            faults = [each["what"] for each in cluster.status()["problems"] if each["severity"] != "notice"]
-            if not (is_named_slow := faults and all("n3 has a slow processor" in what for what in faults)):
-                raise
-            wait_until(is_healthy, "the new node to be trusted again")
+        wait_until(lambda: cluster.status()["state"] == "healthy", "a healthy cluster")
         assert [node["name"] for node in cluster.status()["nodes"]] == ["n1", "n2", "n3"]
-    if is_named_slow:
-        pytest.xfail("bug 1702: a new node that was slow for a moment is named slow for 80 s")
 
 
 def test_draining_one_of_three_keeps_its_copies_and_says_why(start_cluster):

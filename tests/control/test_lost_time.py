@@ -2,11 +2,13 @@
 
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from kestrel.control.lost_time import PROBE_S, LoopMeter
-from kestrel.log.pace import LONGEST_REMEMBERED_S, ON_TRIAL_S, REMEMBERED_S, Pace, Pacing
+from kestrel.load.escape import LONGEST_DOUBT_S, PROOF_S, Escape
+from kestrel.load.lost_time import PROBE_S, Cores, LoopMeter
+from kestrel.load.pace import Pace
 from kestrel.python import ThreadsTime
 
 STEP_S = 0.0005
@@ -51,42 +53,75 @@ def test_one_hiccup_is_forgiven(pause_s):
     assert not any(pace.suffers for pace in measure(0.02, lambda now: 1 < now < 1 + pause_s, 5))
 
 
-def heirs(own, cost=0.1, **offers):
-    pacing = Pacing()
-    pacing.measure(own, own, cost, 0.0)
-    return pacing.better(offers)
+class Leading:
+    def __init__(self, *relieved):
+        """Each of these has just given the log up."""
+        self.escape, self.now = Escape(), 0.0
+        for term, node in enumerate(("", *relieved), 1):
+            self.escape.follow(term, node, 0.0)
+
+    def heir(self, own, seconds=10, cost=0.1, leaders=(), **offers):
+        """The first that it names in that time."""
+        meter = SimpleNamespace(recent=own, lasting=own)
+        for _ in range(round(20 * seconds)):
+            self.now += 0.05
+            if heir := self.escape.heir(meter, offers, cost, leaders.__contains__, self.now):
+                return heir
+        return None
 
 
 def test_an_heir_must_be_clearly_better_with_the_log_added():
-    assert heirs(SLOW, busy=WELL, idle=Pace(0.3), slow=Pace(0.1, 0.3)) == ["idle", "busy"]
-    assert not heirs(SLOW, cost=0.45, busy=WELL)
-    assert not heirs(Pace(1.0, 0.02, 0.2), idle=Pace()), "the log is only hot"
-    assert not heirs(Pace(0.05, 0.25, 0.001), idle=Pace()), "nothing waits"
-    assert not heirs(Pace(0.4, 0.4, 0.02), crowded=Pace(0.1, 0.1)), "it would wait as much, if it worked as much"
+    assert Leading().heir(SLOW, busy=WELL, idle=Pace(0.3), slow=Pace(0.1, 0.3)) == "idle"
+    assert Leading().heir(SLOW, busy=WELL, slow=Pace(0.1, 0.3)) == "busy"
+    assert not Leading().heir(SLOW, cost=0.45, busy=WELL)
+    assert not Leading().heir(Pace(1.0, 0.02, 0.2), idle=Pace()), "the log is only hot"
+    assert not Leading().heir(Pace(0.05, 0.25, 0.001), idle=Pace()), "nothing waits"
+    assert not Leading().heir(Pace(0.4, 0.4, 0.02), crowded=Pace(0.1, 0.1)), "it would wait as much, if as busy"
+
+
+def test_an_heir_whose_machine_leads_nothing_comes_first():
+    assert Leading().heir(SLOW, leaders=["idle"], busy=WELL, idle=Pace(0.3)) == "busy"
+    assert Leading().heir(SLOW, leaders=["idle"], slow=SLOW, idle=Pace(0.3)) == "idle"
 
 
 def test_on_hosts_that_are_all_unsteady_a_bad_moment_moves_nothing_and_a_lasting_difference_does():
-    pacing, unsteady, bad = Pacing(), Pace(0.6, 0.18, 0.008), Pace(0.65, 0.34, 0.02)
-
-    def heirs_after(own, began, seconds):
-        for tick in range(round(10 * seconds)):
-            pacing.measure(own, own, 0.1, now := began + tick / 10)
-            pacing.compare({"other": unsteady}, now)
-        return pacing.better({"other": unsteady})
-
-    assert not heirs_after(unsteady, 0, 20) and not heirs_after(bad, 20, 1)
-    assert heirs_after(bad, 21, 2) and not heirs_after(unsteady, 23, 0.1)
-    assert heirs_after(Pace(0.45, 0.45, 0.03), 60, 0.1)
+    leading, unsteady, bad = Leading(), Pace(0.6, 0.18, 0.008), Pace(0.65, 0.34, 0.02)
+    assert not leading.heir(unsteady, 20, other=unsteady) and not leading.heir(bad, 0.5, other=unsteady)
+    assert leading.heir(bad, 2, other=unsteady) and not leading.heir(unsteady, 20, other=unsteady)
+    assert leading.heir(Pace(0.45, 0.5, 0.03), 0.5, other=unsteady)
 
 
-@pytest.mark.parametrize(("each_core", "suffers"), [(1.0, False), (0.5, True)])
-def test_a_loop_that_only_its_own_workers_keep_from_its_core_does_not_suffer(each_core, suffers):
-    """Bug 1592. It still says that it would be a poor heir."""
+def test_an_heir_that_loses_time_at_once_leaves_only_for_a_severe_loss_and_never_hands_back():
+    mild, severe, well = Pace(0.6, 0.3, 0.02), Pace(0.4, 0.5, 0.02), Pace(0.2)
+    assert not Leading("a").heir(mild, LONGEST_DOUBT_S - 1, a=well, c=well)
+    assert Leading("a").heir(severe, 1, a=Pace(), c=well) == "c"
+    assert not (last := Leading("a", "b")).heir(severe, LONGEST_DOUBT_S - 1, a=well, b=well)
+    assert last.heir(severe, 2, a=well, b=well)
+
+
+def test_an_heir_that_has_led_well_is_judged_like_any_leader():
+    assert not (leading := Leading("a")).heir(WELL, PROOF_S + 1, a=Pace())
+    assert leading.heir(SLOW, 1, a=Pace()) == "a"
+
+
+@pytest.mark.parametrize(
+    ("own", "heirs", "taken"),
+    [
+        pytest.param(Cores(1, 1, 1), Cores(1, 0.2, 0.2), 0, id="its own workers"),
+        pytest.param(Cores(4, 4, 0.9), Cores(4, 4, 0.3), 0, id="cores that it shares with the heir"),
+        pytest.param(Cores(2, 2, 0.8), Cores(32, 16, 1), 0.5, id="other programs"),
+        pytest.param(Cores(32, 1, 1), Cores(32, 1, 1), 0.47, id="a quota"),
+    ],
+)
+def test_waits_for_a_core_count_only_if_the_heir_would_be_spared_them(own, heirs, taken):
+    """Bugs 1592 and 1763. It still says that it would be a poor heir."""
     meter, probe_s = LoopMeter(0.0, 0.0, 0.0), 0.0625
+    meter.cores = own
     for probe in range(1, 20):
         meter.probe(now := probe * probe_s, 0.0, now / 2)
-        meter.end_slot(now / 2, 0.0, each_core * probe_s)
-    assert meter.lasting.suffers == suffers and meter.recent.lost == pytest.approx(0.5)
+        meter.end_slot(now / 2)
+    assert meter.lasting.taken(Pace(rivals=heirs.rivals)) == pytest.approx(taken, abs=0.01)
+    assert meter.recent.lost == pytest.approx(0.5)
 
 
 def test_the_time_of_threads_that_may_hold_the_interpreters_lock_is_not_lost():
@@ -118,30 +153,3 @@ def test_waits_for_a_core_count_as_much_once_work_has_left(runnable):
         if meter.probe(now := probe * PROBE_S, PROBE_S, ran_s := now * runnable / 2):
             meter.end_slot(ran_s)
     assert meter.recent.lost == pytest.approx(0.5)
-
-
-def test_each_relapse_is_remembered_for_twice_as_long():
-    pacing, now = Pacing(), 0.0
-    pacing.measure(SLOW, SLOW, 0.1, now)
-    for remembered_s in REMEMBERED_S, 2 * REMEMBERED_S, LONGEST_REMEMBERED_S, LONGEST_REMEMBERED_S:
-        pacing.gave_up(1.0, now)
-        now += remembered_s
-        assert pacing.failed_trial(now - 1) and not pacing.failed_trial(now)
-
-
-def test_only_a_replica_that_is_slow_just_after_taking_the_lead_is_remembered_to_be():
-    pacing = Pacing()
-    for led_s, offered in (ON_TRIAL_S + 1, WELL), (ON_TRIAL_S - 1, Pace(WELL.busy, SLOW.lost, WELL.wait_s)):
-        pacing.measure(SLOW, SLOW, 0.1, 0.0)
-        pacing.gave_up(led_s, 0.0)
-        pacing.measure(WELL, WELL, 0.0, 1.0)
-        assert pacing.offer(1.0) == offered and pacing.offer(REMEMBERED_S) == WELL
-
-
-def test_a_stand_in_waits_far_longer_if_the_log_soon_comes_to_it_again():
-    pacing, waits_s = Pacing(), []
-    for stands_in_at, hands_back_at in (0, 5), (15, 35), (45, 200), (300, 305):
-        pacing.stand_in(stands_in_at)
-        waits_s.append(pacing.hand_back_s)
-        pacing.handed_back(hands_back_at)
-    assert waits_s == [2, 16, 128, 2]

@@ -64,13 +64,15 @@ def test_two_fit_nodes_share_the_lead_while_the_third_is_on_probation():
     assert ranks(standings, 0)["m1-0"] >= 2 and ranks(standings, 2) == {"m2-0": 6}
 
 
-@pytest.mark.parametrize(("planned_leader", "moves"), [(Condition.SUSPECT, []), (Condition.FIT, [1])])
-def test_a_stand_in_holds_up_balancing_only_while_its_planned_leader_is_slow(planned_leader, moves):
-    """Bug 1762. It may keep the log for a minute, and on shared machines there is nearly always one."""
+@pytest.mark.parametrize("planned_leader", [Condition.SUSPECT, Condition.FIT])
+def test_the_heir_of_a_slow_leader_is_adopted_at_once_and_holds_up_no_balancing(planned_leader):
+    """Bug 1762. On shared machines there is nearly always such an heir."""
     hosts, trio = changed(cluster(6), "m3-0", condition=planned_leader), ("m0-0", "m1-0", "m2-0")
-    relieved = carried_out(Plan(0, ("m4-0", "m3-0", "m5-0")))._replace(plan=Plan(0, ("m3-0", "m4-0", "m5-0")))
+    escaped = carried_out(adopted := Plan(0, ("m4-0", "m3-0", "m5-0")))._replace(rested=False)
     crowded = [carried_out(Plan(number, trio))._replace(rested=number == 1) for number in (1, 2, 3)]
-    assert [plan.partition for plan in next_plans(hosts, [relieved._replace(relieved_s=30), *crowded])] == moves
+    before = escaped._replace(plan=Plan(0, ("m3-0", "m4-0", "m5-0")), has_escaped=True)
+    assert next_plans(hosts, [before, *crowded]) == [adopted]
+    assert [plan.partition for plan in next_plans(hosts, [escaped, *crowded])] == [1]
 
 
 def test_too_few_machines_get_no_plans():
@@ -217,8 +219,8 @@ def test_an_order_to_trust_the_disks_brings_in_other_nodes():
     assert set(standing.plan.nodes) == {"m0-0", "m3-0", "m4-0"}
 
 
-def test_replicas_return_to_a_zone_together_although_its_machines_are_slower():
-    hosts = [host._replace(handicap=1.3) if host.zone == "z2" else host for host in cluster(6, zones=3)]
+def test_replicas_return_to_a_zone_together_although_its_machines_were_slow():
+    hosts = [host._replace(was_slow=True) if host.zone == "z2" else host for host in cluster(6, zones=3)]
     standings = placed([host for host in hosts if host.zone != "z2"], [1000.0] * 6)
     zones = {host.name: host.zone for host in hosts}
     plans = next_plans(hosts, standings)

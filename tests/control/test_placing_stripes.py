@@ -77,14 +77,6 @@ def test_homes_keep_leaders_of_their_own_although_their_stripes_take_the_events(
     assert len(homes) == 6 and not homes & leaders(settle(hosts, standings)).keys()
 
 
-@pytest.mark.parametrize(("handicap", "stays"), [(1.2, True), (1.3, False)])
-def test_a_busy_stripe_changes_its_leader_only_for_a_much_faster_machine(handicap, stays):
-    standings = spread(hosts := cluster(12, 2), 4)
-    leader = standings[-1].plan.nodes[0]
-    hosts = [each._replace(handicap=handicap) if leader.startswith(f"{each.machine}-") else each for each in hosts]
-    assert (leader in leaders(settle(hosts, standings))) == stays
-
-
 def test_no_node_both_leads_and_follows_while_others_are_free():
     standings = spread(cluster(24, 2), 12, homes=(0,) * 6)
     led = {each.plan.nodes[0] for each in standings}
@@ -92,12 +84,12 @@ def test_no_node_both_leads_and_follows_while_others_are_free():
 
 
 def test_new_stripes_are_led_from_the_faster_machines():
-    hosts = [each._replace(handicap=1.5) if int(each.machine[1:]) % 2 else each for each in cluster(24, 2)]
-    assert not leaders(spread(hosts, 8)).keys() & {each.name for each in hosts if each.handicap > 1}
+    hosts = [each._replace(was_slow=True) if int(each.machine[1:]) % 2 else each for each in cluster(24, 2)]
+    assert not leaders(spread(hosts, 8)).keys() & {each.name for each in hosts if each.was_slow}
 
 
 def test_a_busy_log_does_not_return_to_a_slow_machine_although_its_new_leader_has_another():
-    hosts = [each._replace(handicap=1.2) if each.machine == "m1" else each for each in cluster(9)]
+    hosts = [each._replace(was_slow=True) if each.machine == "m1" else each for each in cluster(9)]
     plans = Plan(0, ("m0-0", "m1-0", "m2-0")), Plan(1, ("m0-0", "m1-0", "m3-0"))
     standings = settle(hosts, [carried_out(plan, 2 * LOAD) for plan in plans])
     led = {each.plan.nodes[0] for each in standings}
@@ -135,15 +127,13 @@ def test_each_replica_gets_a_node_of_its_own_while_there_are_enough(count):
 
 
 def test_a_machine_that_has_just_been_slow_gets_no_new_stripe():
-    hosts = [each._replace(recent_handicap=1.4) if int(each.machine[1:]) % 4 == 0 else each for each in cluster(24, 2)]
-    assert not frozenset().union(*trios(spread(hosts, 6))) & {
-        each.machine for each in hosts if each.recent_handicap > 1
-    }
+    hosts = [each._replace(was_slow=True) if int(each.machine[1:]) % 4 == 0 else each for each in cluster(24, 2)]
+    assert not frozenset().union(*trios(spread(hosts, 6))) & {each.machine for each in hosts if each.was_slow}
 
 
 @pytest.mark.parametrize("load", [30_000, 2 * LOAD])
 def test_a_machine_that_has_just_been_slow_keeps_its_logs_and_leads_no_more(load):
-    hosts = [each._replace(recent_handicap=1.4) if each.machine == "m1" else each for each in cluster(4)]
+    hosts = [each._replace(was_slow=True) if each.machine == "m1" else each for each in cluster(4)]
     plans = Plan(0, ("m0-0", "m1-0", "m2-0")), Plan(1, ("m0-0", "m1-0", "m2-0")), Plan(2, ("m2-0", "m3-0", "m0-0"))
     assert "m1-0" not in {each.plan.nodes[0] for each in settle(hosts, [carried_out(plan, load) for plan in plans])}
     assert not next_plans(hosts[:3], [carried_out(Plan(0, ("m1-0", "m0-0", "m2-0")), load)])

@@ -12,10 +12,10 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel.cluster.records import Member
-from kestrel.control.lost_time import LoopMeter
 from kestrel.control.pulse import Pulse, choose_peers
-from kestrel.control.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
-from kestrel.log.pace import Pace
+from kestrel.load.lost_time import LoopMeter
+from kestrel.load.pace import Pace
+from kestrel.load.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.python import ChildrenTime, end_child, start_child
 from tests.simulator.loop import VirtualLoop
 
@@ -178,19 +178,33 @@ def test_a_node_with_too_much_work_is_not_slow_and_nor_is_one_that_waits_for_suc
         assert not fleet.changes
 
 
-@pytest.mark.parametrize(("childrens_share", "slow"), [(0.5, None), (0.2, None), (0.05, Resource.PROCESSOR)])
-def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share, slow, monkeypatch):
-    """Each tick takes four times its time, of which the node gets a fifth. Its peers are idle."""
+@pytest.mark.parametrize(
+    ("childrens_share", "rivals_share", "slow", "is_ailing"),
+    [
+        (0.8, 0.0, None, False),
+        (0.5, 0.0, None, False),
+        (0.2, 0.6, Resource.PROCESSOR, False),
+        (0.05, 0.75, Resource.PROCESSOR, True),
+    ],
+)
+def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(
+    childrens_share, rivals_share, slow, is_ailing, monkeypatch
+):
+    """Bug 1592. Each tick takes four times its time, and the loop gets a fifth of the one core. Its peers are idle."""
     members, listeners = {name: Member(name, "", "", name, ()) for name in "abc"}, {}
     view = SimpleNamespace(me=members["a"], voting=members.keys, directory=SimpleNamespace(known=members.get))
 
     def send(peer, ping):
-        loop.call_soon(listeners[Pong], peer, Pong(ping.sent, {}, 0.0, False, pace=Pace()))
+        loop.call_soon(listeners[Pong], peer, Pong(ping.sent, {}, 0.0, False, pace=Pace(rivals=0.0)))
+
+    def core_times():
+        used_s = (0.2 + childrens_share + rivals_share) * loop.time()
+        return [SimpleNamespace(user=used_s, nice=0, system=0, irq=0, softirq=0, steal=0)]
 
     async def run():
         pulse = Pulse(view, SimpleNamespace(listen=listeners.__setitem__, send=send), lambda: None)
         await asyncio.wait([asyncio.create_task(pulse.run())], timeout=8)
-        return pulse.slow if pulse.is_ailing else None
+        return pulse.slow, pulse.is_ailing
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         loop = runner.get_loop()
@@ -204,7 +218,8 @@ def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share
         monkeypatch.setattr("kestrel.control.pulse.waited_s", lambda: 0.75 * loop.time())
         monkeypatch.setattr("kestrel.python.children", {1})
         monkeypatch.setattr("kestrel.python.cpu_s", lambda _: childrens_share * loop.time())
-        assert runner.run(run()) == slow
+        monkeypatch.setattr("kestrel.control.pulse.core_times", core_times)
+        assert runner.run(run()) == (slow, is_ailing)
 
 
 def test_a_childs_cpu_time_is_counted_once(monkeypatch):

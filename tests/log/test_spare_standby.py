@@ -1,13 +1,15 @@
 """The second standby stops folding while all three machines are out of cores. One standby is always warm."""
 
 from itertools import combinations
+from unittest.mock import Mock
 
 import pytest
 
-from kestrel.control.effort import RELIEVED_AFTER_S, SATURATED_AFTER_S, Saturation
+from kestrel.control.effort import RELIEVED_AFTER_S, SATURATED_AFTER_S, Efforts, Saturation
+from kestrel.control.escapes import Escapes
+from kestrel.load.pace import Pace
 from kestrel.log import timing
 from kestrel.log.leader import Leader
-from kestrel.log.pace import Pace
 from kestrel.log.route import Plan
 from tests.log.test_mending import ENTRIES, Log, replica, talk
 
@@ -62,8 +64,10 @@ def test_a_leader_that_loses_time_hands_over_unless_it_and_its_heirs_are_all_sat
     trio = Trio(saturated)
     trio.folding_after(1)
     leader, slow = trio.replicas["a"], Pace(busy=0.5, lost=0.4, wait_s=0.02)
-    leader.pacing.measure(slow, slow, 0.1, trio.now)
-    trio.folding_after(0.5)
+    escapes = Escapes(Mock(open_routes=dict), Mock(meter=Mock(recent=slow, lasting=slow)), Efforts())
+    for _ in range(4):
+        escapes.review({0: leader}, trio.now)
+        trio.folding_after(0.25)
     assert leader.fenced is hands_over
 
 

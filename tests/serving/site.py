@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from kestrel.http.messages import Request
-from kestrel.log.pace import Pacing
+from kestrel.load.pace import Pace
 from kestrel.partition.rounds import Rounds
 from kestrel.serving import direct, publish, source
 from kestrel.serving.messages import Fetches
@@ -41,7 +41,7 @@ class Site(Reader, Sessions):
     """Stands for a serving process's surroundings, and for the node that leads. All its partitions share one state."""
 
     name, closed, lost_until = "leader", "", 0
-    node, replica = SimpleNamespace(now=lambda: SimpleNamespace(monotonic=0)), SimpleNamespace(pacing=Pacing())
+    node, replica = SimpleNamespace(now=lambda: SimpleNamespace(monotonic=0)), SimpleNamespace(pace=Pace())
 
     def __init__(self, world: World) -> None:
         Reader.__init__(self)

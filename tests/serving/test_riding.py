@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.log.pace import Pace, Pacing
+from kestrel.load.pace import Pace
 from kestrel.serving.riding import is_worth_waiting
 
 
@@ -19,7 +19,6 @@ from kestrel.serving.riding import is_worth_waiting
     ],
 )
 def test_only_on_a_busy_node_whose_log_keeps_getting_entries(pace, idle_ms, waits):
-    (pacing := Pacing()).measure(pace, pace, 0, 0)
     node = SimpleNamespace(now=lambda: SimpleNamespace(monotonic=0, wall_ms=idle_ms))
-    partition = SimpleNamespace(node=node, replica=SimpleNamespace(pacing=pacing), log=SimpleNamespace(last_time=0))
+    partition = SimpleNamespace(node=node, replica=SimpleNamespace(pace=pace), log=SimpleNamespace(last_time=0))
     assert is_worth_waiting(partition) == waits

@@ -7,7 +7,7 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec.structs import replace
 
-from kestrel.log.pace import Pace
+from kestrel.load.pace import Pace
 from kestrel.partition.home import Home
 from kestrel.serving import referrals, rounds
 from kestrel.serving.messages import Fetched, Update
@@ -114,7 +114,7 @@ def test_a_standby_that_stands_still_would_be_caught_if_its_updates_were_not_dat
 def test_only_a_busy_leader_refers_and_only_to_a_standby_that_has_room(own, theirs, is_referred):
     async def script(scene, *_):
         home = scene.leader.partitions[scene.number]
-        home.replica.pacing.measure(own, own, 0, 0)
+        home.replica.pace = own
         for peer in home.replica.leader.peers.values():
             peer.pace = theirs
         with patch.multiple(referrals, **REAL):

@@ -8,6 +8,7 @@ import pytest
 
 from kestrel.cluster.records import Member
 from kestrel.control.pulse import Pulse
+from kestrel.load.lost_time import Cores
 from kestrel.log.messages import Fitness
 from kestrel.times import TICK_S
 from tests.simulator.clients import Reader
@@ -25,7 +26,8 @@ def with_pulses(seed, story):
         members = {name: Member(name, "", "", name, ()) for name in world.names}
         clock = SimpleNamespace(monotonic=world.loop.time, process_time=float)
         stand_ins = {"time": clock, "until_tick": lambda _: 0.1, "ran_s": float, "waited_s": float}
-        stand_ins["OwnTime"] = lambda: SimpleNamespace(since_last=tuple)
+        stand_ins["ThreadsTime"] = lambda: SimpleNamespace(since_last=float)
+        stand_ins["CoreUse"] = lambda: SimpleNamespace(since_last=Cores)
         with patch.multiple("kestrel.control.pulse", **stand_ins):
             for name, process in world.processes.items():
                 view = SimpleNamespace(

@@ -25,6 +25,7 @@ RETIRED_TOPICS = {}
 CHANGED_STRUCTS = {
     "Sealing": "It lost `packs_views`, which the previous release never reads.",
     "CountShares": "It lost `in_pieces`, likewise.",
+    "NodeReport": "It lost `work_us` and `recent_work_us`, whose defaults say that a machine's speed is not known.",
     "_Reply": "It is etcd's reply, which no node sends or stores.",
 }
 """Why the previous release still reads each, and writes what this one reads."""

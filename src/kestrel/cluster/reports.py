@@ -110,8 +110,6 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     partitions: tuple[PartitionReport, ...] = ()
     cpu: float = 0.0
     """The share of one core that the node's main process used lately."""
-    work_us: int = 0
-    """What a fixed piece of work takes on its machine. 0 if not yet known."""
     memory_bytes: int = 0
     disk_free_bytes: int = 0
     disk_total_bytes: int = 0
@@ -134,5 +132,3 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     """Its loop and its cores could take more work."""
     refused_bytes_per_s: dict[int, int] = {}
     """By log, what its gateway has just refused."""
-    recent_work_us: int = 0
-    """As `work_us`, with the time that it has lost in the last seconds."""

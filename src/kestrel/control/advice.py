@@ -65,7 +65,7 @@ def about_everything(
     problems = [
         *about_cluster(view, roster, others, no_coordinator),
         *about_bucket([partition.bucket for partition in partitions]),
-        *about_nodes(roster, states, view.voting(), now, awaited, view.routes.values(), _stood_in_for(view)),
+        *about_nodes(roster, states, view.voting(), now, awaited, view.routes.values()),
         *(_about_zones(log, zones) for log, zones in unused_zones.items()),
         *_about_links(cut_links),
     ]
@@ -371,12 +371,6 @@ def _of_slowness(record: Record, relieved: Collection[Route]) -> tuple[Severity,
     return "notice", what, f"If this recurs, mend the machine or drain it. {figures}"
 
 
-def _stood_in_for(view: ClusterView) -> set[str]:
-    """The planned leaders that have handed a log over because they were slow, and have not got it back."""
-    planned = {log: plan.nodes[0] for log, plan in view.plans.items()}
-    return {route.relieved for route in view.routes.values() if route.relieved == planned.get(route.partition)}
-
-
 def about_nodes(
     roster: Roster,
     states: Mapping[str, NodeState],
@@ -384,7 +378,6 @@ def about_nodes(
     now: float,
     awaited: Collection[str] = (),
     routes: Collection[Route] = (),
-    stood_in_for: Collection[str] = (),
 ) -> list[Problem]:
     """Nodes with the same trouble share one entry, so that losing hundreds stays readable."""
     troubles: dict[tuple[Severity, str, str], list[str]] = defaultdict(list)
@@ -413,7 +406,7 @@ def about_nodes(
         if record.is_cut_from_store:
             what = "cut off from the metadata store, so it hears of no order and can take over nothing"
             troubles["warning", what, "Mend the link to etcd, and stop no other node meanwhile."].append(name)
-        if record.report.slow or (name in stood_in_for and record.liveness == Liveness.UP):
+        if record.report.slow or (now < record.no_leading_until and record.liveness == Liveness.UP):
             troubles[_of_slowness(record, [route for route in routes if route.relieved == name])].append(name)
         if record.failures >= _FLAPPING and now < record.suspect_until:
             troubles[

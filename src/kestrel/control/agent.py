@@ -45,9 +45,7 @@ from kestrel.control.messages import (
     Relayed,
     TryStore,
 )
-from kestrel.control.pulse import Pulse
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
-from kestrel.control.speed import Speedometer
 from kestrel.control.status import Status
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.files.placement import Move, Offer
@@ -84,9 +82,6 @@ class Reporter(Protocol):
     @property
     def network(self) -> Network: ...
 
-    @property
-    def pulse(self) -> Pulse: ...
-
     def report(self) -> NodeReport: ...
 
 
@@ -113,7 +108,6 @@ class Control:
         """Since then this node has lacked the store, and the coordinator or a deputy has had it."""
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
-        self._speed = Speedometer()
         self._follower_links = FollowerLinks(node.view, node.network)
         self._coordinator_term = 0
         self._missed = 0
@@ -344,8 +338,6 @@ class Control:
         report = replace(
             self._node.report(),
             cpu=self._usage.cpu,
-            work_us=self._speed.work_us,
-            recent_work_us=self._speed.recent_work_us,
             memory_bytes=self._usage.memory_bytes,
             disk_free_bytes=self._usage.disk_free_bytes,
             disk_total_bytes=self._usage.disk_total_bytes,
@@ -389,7 +381,6 @@ class Control:
             with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
             await asyncio.sleep(until_tick(max(_USAGE_EVERY_S, interval_for(self._size()))))
-            self._speed.sample(self._node.pulse.meter.recent.lost)
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

@@ -30,7 +30,7 @@ from kestrel.cluster.records import (
     Member,
 )
 from kestrel.cluster.view import ClusterView
-from kestrel.control import placement, speed
+from kestrel.control import placement
 from kestrel.control.arrivals import Arrivals
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
@@ -89,8 +89,8 @@ class Coordinator:
         self._planned_before: dict[int, str] = {}
         """For each log, the leader that its previous plan named."""
         self._terms: dict[int, int] = {}
-        self._reliefs: dict[int, tuple[str, float]] = {}
-        """For each log that is led by a stand-in for a slow leader: the planned leader, and since when."""
+        self._escapes: dict[int, str] = {}
+        """For each log that has left a slow leader since its plan was made, the leader of that plan."""
         self._arrivals: dict[int, Arrivals] = {}
         self._spreader = Spreader(view, self.roster, config.spread_above)
         self._ended: set[int] = set()
@@ -177,14 +177,22 @@ class Coordinator:
                 before = self._leaders.get(partition, route.leader if is_stripe(partition) else plan.nodes[0])
                 planned, is_new = plan.nodes[0], route.term != self._terms.get(partition)
                 self._terms[partition] = route.term
-                if partition in self._reliefs and not route.leader != planned == self._reliefs[partition][0]:
-                    del self._reliefs[partition]
-                if route.relieved and is_new and route.leader != planned:
-                    self._reliefs.setdefault(partition, (planned, time.monotonic()))
+                if route.leader == planned or self._escapes.get(partition) != planned:
+                    self._escapes.pop(partition, None)
+                if route.relieved and is_new:
+                    self._adopt(route, planned, is_recent=partition in self._leaders)
                 elif before == planned != route.leader and not self._follows_last_plan(route, time.monotonic()):
                     self.roster.blame(before, time.monotonic())
                     self._wake.set()
             self._leaders[partition] = route.leader or self._leaders.get(partition, "")
+
+    def _adopt(self, route: Route, planned: str, is_recent: bool) -> None:
+        """A new coordinator can't tell how long ago the log left its slow leader."""
+        if is_recent:
+            self.roster.note_escape(route.relieved, time.monotonic())
+        if route.leader != planned:
+            self._escapes[route.partition] = planned
+            self._wake.set()
 
     def _follows_last_plan(self, route: Route, now: float) -> bool:
         """Such a leader has taken over from nobody who failed, and is about to hand over again."""
@@ -285,24 +293,9 @@ class Coordinator:
                 self._loads[partition] = load + weight * (report.events_per_s - load)
 
     def _hosts(self, now: float) -> list[Host]:
-        records = self.roster.records
-        stores = [record for record in records.values() if Role.STORE in record.member.roles]
-        slower = speed.handicaps((record.member.machine, record.report.work_us) for record in stores)
-        lately = speed.handicaps((record.member.machine, record.report.recent_work_us) for record in stores)
-        # Speed counts in proportion to traffic, so that a quiet cluster moves nothing.
-        traffic = sum(self._loads.values())
-        weight = traffic / (traffic + placement.IDLE_LOAD * self._view.settings.partitions)
-        burdens = {self._config.name: _BURDEN_OF_A_NODE * len(records)}
-        return [
-            host._replace(
-                burden=burdens.get(host.name, 0.0),
-                handicap=slower.get(host.machine, 1.0) ** weight,
-                recent_handicap=lately.get(host.machine, 1.0) ** weight,
-            )
-            if host.name in burdens or host.machine in slower or host.machine in lately
-            else host
-            for host in self.roster.hosts(now)
-        ]
+        burden = _BURDEN_OF_A_NODE * len(self.roster.records)
+        hosts = self.roster.hosts(now)
+        return [host._replace(burden=burden) if host.name == self._config.name else host for host in hosts]
 
     async def _act(self) -> None:
         if self._challenge and self.roster.hears_most:
@@ -367,7 +360,7 @@ class Coordinator:
     def _forget_ended(self) -> dict[str, bytes]:
         """Returns the deletions for the store."""
         for number in self._ended:
-            for table in self._leaders, self._loads, self._moved_at, self._arrivals, self._terms, self._reliefs:
+            for table in self._leaders, self._loads, self._moved_at, self._arrivals, self._terms, self._escapes:
                 table.pop(number, None)
             self._planned_before.pop(number, None)
         return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
@@ -417,7 +410,7 @@ class Coordinator:
             striped_per_s=sum(self._loads.get(each, 0.0) for each in stripes) if stripes else None,
             beside_stripes=not is_stripe(plan.partition) and any(map(_has_stripes, self._view.layouts.values())),
             shunned=self._shunned(route, plan.nodes if is_led else (), now),
-            relieved_s=now - relief[1] if (relief := self._reliefs.get(plan.partition)) else None,
+            has_escaped=plan.partition in self._escapes,
             follows_last_plan=self._follows_last_plan(route, now),
         )
 

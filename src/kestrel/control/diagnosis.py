@@ -141,7 +141,7 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
         state, leader = "unavailable", None
     elif absent or report.shortfall.missing or stale or has_cut_link:
         state = "degraded"
-    elif set(planned) != set(route.nodes) or (planned[0] != route.leader and not route.relieved):
+    elif set(planned) != set(route.nodes) or planned[0] != route.leader:
         state = "moving"
     return PartitionStatus(
         partition=route.partition,

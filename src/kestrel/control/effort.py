@@ -9,13 +9,14 @@ import os
 import time
 from collections import Counter
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import psutil
 
 from kestrel import resources
 from kestrel.control.placement import SHARES
 from kestrel.limits import MIB
+from kestrel.load.lost_time import MANY_CORES
 
 LEADER, STANDBY = SHARES[:2]
 FOLLOWER = 0.25
@@ -34,8 +35,6 @@ SATURATED_FREE, SATURATED_AFTER_S = 0.4, 3.0
 count as free, so a machine that is quite full still shows a quarter."""
 RELIEVED_FREE, RELIEVED_AFTER_S = 0.55, 20.0
 """The same for the way back. The folds that are then built again must not saturate it."""
-_MANY_CORES = 3
-"""On a larger machine those shares are of this many, since a loop can use only one of the free cores."""
 _BUSY_LOOP = 0.3
 _EVERY_S, _CORES_EVERY_S = 0.3, 2.0
 _STEP_MEMORY_S = 30.0
@@ -133,7 +132,7 @@ class Saturation:
     """Whether the machine has lastingly run out of cores, with this node at work. Pure."""
 
     def __init__(self, cores: int) -> None:
-        self._scale = max(1.0, cores / _MANY_CORES)
+        self._scale = max(1.0, cores / MANY_CORES)
         self._is_saturated, self._agreed_at = False, math.inf
 
     def observe(self, free_share: float, loop_share: float, now: float, stolen_share: float = 0.0) -> bool:
@@ -150,6 +149,12 @@ class Saturation:
         return self._is_saturated
 
 
+def core_times() -> list[Any]:
+    """The kernel's running totals, for each core that this process may use. Raises `OSError`."""
+    allowed, every = os.sched_getaffinity(0), psutil.cpu_times(percpu=True)
+    return [times for core, times in enumerate(every) if core in allowed] or every
+
+
 class FreeCores:
     """Of those that this process may use. Work of a lower priority gives way, so its time counts as free."""
 
@@ -163,10 +168,9 @@ class FreeCores:
         if now >= self._due_at:
             self._due_at = now + _CORES_EVERY_S
             try:
-                allowed, every = os.sched_getaffinity(0), psutil.cpu_times(percpu=True)
+                own = core_times()
             except OSError:
                 return self._share
-            own = [times for core, times in enumerate(every) if core in allowed] or every
             free_s = sum(each.idle + each.iowait + each.nice for each in own)
             all_s = free_s + sum(each.user + each.system + each.irq + each.softirq + each.steal for each in own)
             stolen_s = sum(each.steal for each in own)

@@ -34,12 +34,8 @@ SWAP_TOLL, MOVE_TOLL = 0.5, 1.5
 """Times the square of its load: what a busy log must gain by a new leader, or by any other change.
 A new fold keeps a node busy for ten seconds, and all the partition's steps wait for a new leader's first. Gateways
 even out smaller differences, by sending senders away."""
-MOST_SLOWDOWN = 1.15
-"""Of a log's new leader against its old one. A slow machine that has given up its logs looks idle."""
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
-RELIEF_S = 60.0
-"""For so long the plan ignores a stand-in for a slow leader, so that no replica moves and the log can go back."""
 REPAIRS_AT_ONCE = 8
 NEW_TRIO_TOLL = 0.5
 """A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
@@ -69,19 +65,13 @@ class Host(NamedTuple):
     """It must give up its replicas: it is gone, draining or no longer a store."""
     burden: float = 0.0
     """Other work, in events a second."""
-    handicap: float = 1.0
-    """How many times as long work takes on its machine as on most. Requests wait for leaders, so it weighs on those."""
     full: bool = False
     """Its disk takes no events, so its replicas move if a fit node can take them."""
     remote: bool = False
     """Its zone is far from the others. Requests wait for their slowest partition, so it leads only if it must."""
     free_bytes: float = math.inf
-    recent_handicap: float = 1.0
-    """Over the last seconds. That is too short to move anything away, but the machine gets no more work."""
-
-    @property
-    def worst_handicap(self) -> float:
-        return max(self.handicap, self.recent_handicap)
+    was_slow: bool = False
+    """It has lately given up a log for lost time. That makes it look idle, but it gets no more work."""
 
 
 class Standing(NamedTuple):
@@ -100,8 +90,8 @@ class Standing(NamedTuple):
     """For a partition, whether any has stripes. Idle ones would otherwise crowd it onto few nodes before a peak."""
     shunned: frozenset[str] = frozenset()
     """The nodes that were lately to become its replicas, and got nowhere."""
-    relieved_s: float | None = None
-    """For how long another replica has stood in for the planned leader, which was slow."""
+    has_escaped: bool = False
+    """Its leader has taken over from a slow one, and the plan has yet to say so."""
     follows_last_plan: bool = False
     """Its leader is that of a plan which has only just been replaced. Adopting it would order the handover back."""
 
@@ -162,8 +152,6 @@ class Layout:
         self.fit_zones = len({host.zone for host in self._takers if host.condition == Condition.FIT})
         self._on_node: dict[str, float] = defaultdict(float)
         self._on_machine: dict[str, float] = defaultdict(float)
-        self._copies: Counter[str] = Counter()
-        """How many replicas each machine has."""
         self._leads: Counter[str] = Counter()
         """How many logs each node leads, apart from idle ones."""
         for host in self._hosts.values():
@@ -185,8 +173,6 @@ class Layout:
 
     def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None, events_per_s: float = 0.0) -> None:
         self._charge(self._difference(old, new, load))
-        self._copies.subtract(self._machines(old))
-        self._copies.update(self._machines(new))
         if events_per_s > IDLE_LOAD:
             self._disks.move(self._machines(old), self._machines(new), events_per_s)
         if load > 2 * IDLE_LOAD:
@@ -209,9 +195,8 @@ class Layout:
         return self._disks.cramped(events_per_s) if events_per_s > IDLE_LOAD else set()
 
     def toll(self, standing: Standing, nodes: Nodes, cramped: Container[str]) -> float:
-        """For balance, a log with traffic never moves to a slower leader, nor a busy one to a cramped disk."""
-        slowdown = self.host(nodes[0]).worst_handicap / self.host(standing.plan.nodes[0]).worst_handicap
-        if slowdown > MOST_SLOWDOWN and standing.load > 2 * IDLE_LOAD:
+        """For balance, no log moves to a leader that was slow, nor a busy one to a cramped disk."""
+        if nodes[0] != standing.plan.nodes[0] and self.host(nodes[0]).was_slow:
             return math.inf
         toll, added = standing.toll(nodes), {*self._machines(nodes)} - {*self._machines(standing.plan.nodes)}
         return math.inf if toll and any(each in cramped for each in added) else toll
@@ -223,17 +208,17 @@ class Layout:
         for host in self._takers:
             least[host.machine] = min(least[host.machine], self._on_node[host.name])
 
-        def cost(host: Host) -> tuple[bool, int, Condition, bool, bool, float]:
+        def cost(host: Host) -> tuple[bool, int, Condition, bool, bool, bool, float]:
             """Followers fold, and must be able to take over. So a trio whose nodes all have work costs that too."""
             mates = trios.mates(host.machine)
             toll = sum(least.get(mate, 0.0) for mate in mates) if mates else NEW_TRIO_TOLL * load
             toll += SECOND_LEADER_TOLL * load * on_machines[host.machine]
-            toll += 2 * (host.worst_handicap - 1) * load  # It weighs on the node, and on its machine.
             return (
                 host.remote,
                 leaders[host.name],
                 host.condition,
                 self._leads[host.name] > 0,
+                host.was_slow,
                 host.machine in cramped,
                 self._busyness(host) + toll,
             )
@@ -269,7 +254,8 @@ class Layout:
                 host.condition,
                 host.machine in cramped,
                 trios.misfit(machines, host.machine),
-                self._busyness(host) + 2 * (host.worst_handicap - 1) * SPREAD_LOAD * (group is not None),
+                host.was_slow,
+                self._busyness(host),
             ),
             default=None,
         )
@@ -279,9 +265,7 @@ class Layout:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
         of_machine: dict[str, tuple[float, str, str]] = {}
         for host in self._takers:
-            # A slower machine looks idle once it leads less, so it takes a replica only if it has none.
-            is_unused = not self._copies[host.machine]
-            if host.condition == Condition.FIT and (host.worst_handicap == 1 or is_unused):
+            if host.condition == Condition.FIT and not host.was_slow:
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)
@@ -318,7 +302,7 @@ class Layout:
         changes: dict[str, float] = defaultdict(float)
         for sign, nodes in (-1, old), (1, new):
             for name, share in zip(nodes, self._shares, strict=False):
-                changes[name] += sign * share * load * (self.host(name).handicap if name == nodes[0] else 1.0)
+                changes[name] += sign * share * load
         return changes
 
 
@@ -388,13 +372,8 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     if changed or not balance or any(host.condition > Condition.SUSPECT and not host.retired for host in voting):
         return list(changed.values())
 
-    def is_under_way(standing: Standing) -> bool:
-        """A stand-in may keep its log for a minute, also after the planned leader has recovered."""
-        has_settled = standing.relieved_s is not None and layout.all_are(standing.plan.nodes[:1], Condition.FIT)
-        return standing.promoting or (standing.moving and not has_settled)
-
     at_once = 1 + len(standings) // _PARTITIONS_FOR_EACH_MOVE
-    for _ in range(at_once - sum(map(is_under_way, standings))):
+    for _ in range(at_once - sum(standing.moving for standing in standings)):
         movable = [s for s in standings if s.is_movable and s.plan.partition not in changed]
         if not (move := _best_move(layout, movable)):
             break
@@ -437,7 +416,7 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
 
 
 def _ranked(layout: Layout, nodes: Nodes, standing: Standing) -> Nodes:
-    """Failed nodes go last, and whoever took over from a failed or lastingly slow leader stays the leader."""
+    """Failed nodes go last, and whoever took over from a failed or slow leader stays the leader."""
 
     def unable(name: str) -> int:
         return max(layout.host(name).condition, Condition.UNKNOWN)
@@ -445,11 +424,10 @@ def _ranked(layout: Layout, nodes: Nodes, standing: Standing) -> Nodes:
     first, route = layout.host(nodes[0]).condition, standing.route
     stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader or layout.all_are(nodes, Condition.SUSPECT)
     leader = nodes[0] if (stays or standing.follows_last_plan) and first < Condition.LEAVING else route.leader
-    if standing.relieved_s is not None:
-        if layout.host(route.leader).condition >= Condition.LEAVING:  # It would not hand back to a slow node.
+    if standing.has_escaped:
+        leader = route.leader
+        if layout.host(leader).condition >= Condition.LEAVING:  # It would not hand back to the planned leader.
             leader = next((name for name in nodes[1:] if name != route.leader), leader)
-        else:
-            leader = nodes[0] if standing.relieved_s < RELIEF_S and first < Condition.LEAVING else route.leader
     return tuple(sorted(nodes, key=lambda name: (unable(name), name != leader)))
 
 

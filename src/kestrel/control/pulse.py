@@ -1,8 +1,9 @@
 """Runs a node's `LoopMeter`, and its `Comparison` with its peers, on a real clock and network."""
 
 import asyncio
+import contextlib
 import logging
-import os
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -13,10 +14,10 @@ from xxhash import xxh3_64_intdigest
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import Member
 from kestrel.cluster.view import ClusterView
-from kestrel.control.lost_time import PROBE_S, WORTH_PROBING, LoopMeter
+from kestrel.control.effort import core_times
 from kestrel.control.peer_clocks import PeerClocks
-from kestrel.control.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
-from kestrel.log.pace import Pacing
+from kestrel.load.lost_time import PROBE_S, WORTH_PROBING, Cores, LoopMeter
+from kestrel.load.slowness import HOLD_S, TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.net.rpc import Network
 from kestrel.python import ChildrenTime, ThreadsTime
 from kestrel.resources import waited_s
@@ -26,7 +27,7 @@ log = logging.getLogger(__name__)
 
 PEERS = 6
 FIRST_CLOCKS_S = 2.0
-_CHOOSE_EVERY_S = 1.0
+_SURVEY_EVERY_S = 1.0
 _RECOVERED = "this machine is no longer slow"
 
 
@@ -43,16 +44,24 @@ def choose_peers(me: Member, stores: Iterable[Member]) -> list[str]:
     return [name for *_, name in sorted(ranked)[:PEERS]]
 
 
-class OwnTime:
-    """The node's CPU time beside its loop's, as `LoopMeter.end_slot` takes it."""
+class CoreUse:
+    """Measures the `Cores`. While the kernel's figures can't be read, the last answer stands."""
 
     def __init__(self) -> None:
-        self._threads, self._children, self._computed_s = ThreadsTime(), ChildrenTime(), 0.0
+        self._children, self._cores = ChildrenTime(), Cores()
+        self._measured_at = self._used_s = self._computed_s = 0.0
+        self._allowed = 0
 
-    def since_last(self) -> tuple[float, float]:
-        before_s, self._computed_s = self._computed_s, time.process_time()
-        computed_s = self._computed_s - before_s + self._children.since_last()
-        return self._threads.since_last(), computed_s / len(os.sched_getaffinity(0))
+    def since_last(self) -> Cores:
+        with contextlib.suppress(OSError):
+            times, now, computed_s = core_times(), time.monotonic(), time.process_time()
+            used_s = sum(each.user + each.nice + each.system + each.irq + each.softirq + each.steal for each in times)
+            own_s, seconds = computed_s - self._computed_s + self._children.since_last(), now - self._measured_at
+            if self._allowed == len(times):
+                used = min(max(0.0, used_s - self._used_s) / seconds, len(times))
+                self._cores = Cores(len(times), used, own_s / seconds)
+            self._measured_at, self._used_s, self._computed_s, self._allowed = now, used_s, computed_s, len(times)
+        return self._cores
 
 
 class Pulse:
@@ -61,9 +70,9 @@ class Pulse:
         self._comparison = comparison = Comparison()
         self._clocks, self.clock_bounds, self._has_peers = PeerClocks(), ANY_TIME, False
         self._callbacks: list[Callable[[], None]] = []
-        self._has_given_up = False
+        self._gave_up_at, self._has_given_up = -math.inf, False
         self.meter = LoopMeter(time.monotonic(), ran_s(), waited_s())
-        self._own_time = OwnTime()
+        self._threads = ThreadsTime()
         self.on_pace: Callable[[], None] = lambda: None
         self._next_probe: asyncio.Handle | None = None
         network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping, now_ms())))
@@ -73,20 +82,22 @@ class Pulse:
     def slow(self) -> Resource | None:
         return self._comparison.resource
 
-    def slow_for_status(self, pacings: Iterable[Pacing], now: float) -> Resource | None:
-        """Also for a while after it has given up a log, which its leader decides without a comparison."""
-        recent = (each for each in pacings if each.failed_trial(now) or now < each.gave_up_at + HOLD_S)
-        last = max(recent, key=lambda each: each.gave_up_at, default=None)
-        if last and not self._has_given_up:
+    def gave_up_log(self, now: float) -> None:
+        if not self._has_given_up:
             log.warning(
                 "this machine is slow: it gave up a log when its loop lost %.0f%% of its time, and a wait took %.3f s",
-                100 * last.gave_up_with.lost,
-                last.gave_up_with.wait_s,
+                100 * self.meter.lasting.lost,
+                self.meter.lasting.wait_s,
             )
-        elif self._has_given_up and not (last or self.slow):
-            log.info(_RECOVERED)
-        self._has_given_up = last is not None
-        return self.slow or (Resource.PROCESSOR if last else None)
+        self._gave_up_at, self._has_given_up = now, True
+
+    def slow_for_status(self, now: float) -> Resource | None:
+        """Also for a while after it has given up a log, which its leader decides without a comparison."""
+        if self._has_given_up and now >= self._gave_up_at + HOLD_S:
+            self._has_given_up = False
+            if not self.slow:
+                log.info(_RECOVERED)
+        return self.slow or (Resource.PROCESSOR if self._has_given_up else None)
 
     @property
     def is_ailing(self) -> bool:
@@ -134,15 +145,15 @@ class Pulse:
         pause_s = 0.0 if meter.is_behind else PROBE_S if is_busy else until_tick(TICK_S)
         self._next_probe = asyncio.get_running_loop().call_later(pause_s, self._probe, pause_s)
         if is_due:
-            meter.end_slot(waited_s(), *self._own_time.since_last())
+            meter.end_slot(waited_s(), self._threads.since_last())
             self.on_pace()
 
     async def _compare(self) -> None:
-        chosen_at, children = float("-inf"), ChildrenTime()
+        chosen_at, children, cores = -math.inf, ChildrenTime(), CoreUse()
         while True:
             began, computed = time.monotonic(), time.process_time()
-            if began > chosen_at + _CHOOSE_EVERY_S:
-                chosen_at = began
+            if began > chosen_at + _SURVEY_EVERY_S:
+                chosen_at, self.meter.cores = began, cores.since_last()
                 self._comparison.compare_with(peers := self._peers())
                 self._has_peers |= bool(peers)
             await asyncio.sleep(pause_s := until_tick(TICK_S))

@@ -18,6 +18,9 @@ CHECK_INS_PER_S = 250
 PROBATION_S = 15.0
 """How long a node that failed gets no new work. It doubles with each further failure."""
 LONGEST_PROBATION_S = 900.0
+NO_LEADING_S = 30.0
+"""A node that gave up a log for lost time gets none to lead for this long. It doubles each time, since a machine
+under a CPU quota looks well until it leads."""
 _MISSED_CHECK_INS = 3
 _SLACK_S = 1.0
 _ONE_FAILURE_S = 5.0
@@ -44,6 +47,8 @@ class Record:
     failures: int = 0
     failed_at: float = float("-inf")
     suspect_until: float = float("-inf")
+    no_leading_s: float = 0.0
+    no_leading_until: float = float("-inf")
     namesake: str = ""
     """The address of another process that reports under this name."""
     namesake_until: float = float("-inf")
@@ -137,6 +142,13 @@ class Roster:
             record.failed_at = now
             record.suspect_until = now + min(LONGEST_PROBATION_S, PROBATION_S * 2 ** min(record.failures - 1, 10))
 
+    def note_escape(self, name: str, now: float) -> None:
+        """The node has given up a log because it lost time. That is no failure."""
+        if (record := self.records.get(name)) and now >= record.no_leading_until:
+            is_repeated = now < record.no_leading_until + LONGEST_PROBATION_S
+            record.no_leading_s = min(2 * record.no_leading_s, LONGEST_PROBATION_S) if is_repeated else NO_LEADING_S
+            record.no_leading_until = now + record.no_leading_s
+
     def excuse(self, seconds: float, now: float) -> None:
         """The coordinator itself stood still for this long, so that silence says nothing about the others."""
         for record in self.records.values():
@@ -188,6 +200,7 @@ class Roster:
                 full=record.has_less_disk_than(limits.FREE_DISK_BYTES),
                 remote=record.member.zone in remote,
                 free_bytes=record.report.disk_free_bytes if record.report.disk_total_bytes else float("inf"),
+                was_slow=now < record.no_leading_until,
             )
             for _, record in sorted(self.records.items())
         ]

@@ -23,7 +23,7 @@ _SYNCED, _ROUND, _HEARD = map(attrgetter, ("synced", "round", "heard"))
 
 
 class Leader:
-    def __init__(self, replica: "Replica", now: Now, peers: dict[str, Peer], stands_in: bool = False) -> None:
+    def __init__(self, replica: "Replica", now: Now, peers: dict[str, Peer]) -> None:
         self.replica = replica
         self.log = replica.log
         self.peers = peers
@@ -42,11 +42,10 @@ class Leader:
         self._proposed: Route | None = None
         self._successor, self._draining, self._invite_at = "", False, NEVER
         self._is_slow = False
-        self._stands_in_for = replica.plan.nodes[0] if stands_in else ""
-        """The planned leader, if this one has taken over because a leader was slow."""
-        self._seen_slow_at = now.monotonic
-        if stands_in:
-            replica.pacing.stand_in(now.monotonic)
+        self._overruled = replica.plan.nodes[0] if replica.route.relieved else ""
+        """The leader of a plan that is older than the handover from a slow leader. The next plan will name this one."""
+        self.heirs: list[Peer] = []
+        """The followers that `transfer_to` may name."""
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -110,6 +109,10 @@ class Leader:
             self._hurried = max(self.peers.values(), key=lambda peer: (peer.round, -peer.heard))
         return self._round
 
+    def transfer_to(self, heir: str, now: float) -> None:
+        """For a leader that loses time. The next route names it as `relieved`."""
+        self._invite(heir, now, is_slow=True)
+
     # What the replica calls
 
     def acknowledged(self, sender: str, ack: Ack, now: Now) -> None:
@@ -134,8 +137,7 @@ class Leader:
         replica = self.replica
         replica.commit = max(replica.commit, int(self._quorum(self.log.synced, _SYNCED, 0)))
         self.confirmed = max(self.confirmed, self._quorum(ALWAYS, _ROUND, NEVER))
-        every_s = timing.HEARTBEAT if replica.pacing.suffering_since == ALWAYS else timing.HEARTBEAT / 4
-        if now.monotonic - self._reviewed >= every_s or replica.fitness is not self._reviewed_as:
+        if now.monotonic - self._reviewed >= timing.HEARTBEAT or replica.fitness is not self._reviewed_as:
             self._review(now)
         if now.monotonic - self._appended >= self._tick_s and self.accepting(now):
             self.append(now, self.stamp(now))
@@ -219,12 +221,9 @@ class Leader:
                 self._ask(SwapRoute(replica.route, self._proposed), now)
             elif self.fenced_since is not None and now.monotonic - self.fenced_since > timing.STALL:
                 self._ask(Probe(), now)
-        replica.pacing.compare({node: peer.pace for node, peer in up.items() if peer.pace}, now.monotonic)
-        usual = up.get(self._stands_in_for)
-        if self._stands_in_for != replica.plan.nodes[0]:
-            self._stands_in_for = ""
-        elif not (usual and usual.pace and replica.pacing.would_return_to(usual.pace, bool(replica.route.relieved))):
-            self._seen_slow_at = now.monotonic
+        if self._overruled != replica.plan.nodes[0]:
+            self._overruled = ""
+        self.heirs = []
         if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
             self._hand_over(voting, current, now)
 
@@ -277,7 +276,7 @@ class Leader:
         return None
 
     def _hand_over(self, voting: dict[str, Peer], current: list[Peer], now: Now) -> None:
-        replica, is_slow = self.replica, False
+        replica = self.replica
         in_turn = {node: voting[node] for node in self.standbys if node in voting} | voting
         ready = {node: peer for node, peer in in_turn.items() if peer.warm and peer in current}
         if not replica.warm and now.monotonic - self._began > timing.SILENCE:
@@ -285,35 +284,22 @@ class Leader:
             heirs = sorted(ready, key=lambda node: ready[node].fitness)
         elif len(voting) == 2:
             as_fit = {node: peer for node, peer in ready.items() if peer.fitness <= replica.fitness}
-            heirs = [node for node in self._planned(now) if node in as_fit]
+            heirs = [node for node in self._planned() if node in as_fit]
             heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
-            if is_slow := not heirs:
-                heirs = self._quicker(as_fit, now)
+            self.heirs = [peer for node, peer in as_fit.items() if node in replica.plan.nodes]
         else:  # Commits would still need this node, so only a defect is worth a handover.
             heirs = [node for node, peer in ready.items() if replica.has_defect and peer.fitness < replica.fitness]
         if heirs:
-            self._successor, self._handing_over, self._is_slow = heirs[0], now.monotonic, is_slow
-            # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.
-            self._draining = replica.fitness is not Fitness.AILING and not (is_slow or self._stands_in_for)
-            if is_slow:
-                replica.pacing.gave_up(now.monotonic - self._began, now.monotonic)
-            elif self._successor == self._stands_in_for:
-                replica.pacing.handed_back(now.monotonic)
+            self._invite(heirs[0], now.monotonic, is_slow=False)
 
-    def _planned(self, now: Now) -> tuple[str, ...]:
-        """Those that the plan would have lead. A stand-in waits until the planned leader has been well for a while."""
-        node, nodes = self.replica.node, self.replica.plan.nodes
-        if node not in nodes:
+    def _invite(self, heir: str, now: float, is_slow: bool) -> None:
+        self._successor, self._handing_over, self._is_slow, self.heirs = heir, now, is_slow, []
+        # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.
+        self._draining = self.replica.fitness is not Fitness.AILING and not is_slow
+
+    def _planned(self) -> tuple[str, ...]:
+        """Those that the plan would have lead."""
+        nodes = self.replica.plan.nodes
+        if self.replica.node not in nodes:
             return nodes
-        is_early = now.monotonic - self._seen_slow_at < self.replica.pacing.hand_back_s
-        return () if self._stands_in_for and is_early else nodes[:1]
-
-    def _quicker(self, peers: dict[str, Peer], now: Now) -> list[str]:
-        """Peers may have begun to suffer at the same moment, so what they said before that is no comparison.
-
-        Saturated machines take turns at losing time, so a log would only go back and forth between them.
-        """
-        replica = self.replica
-        since = replica.pacing.suffering_since + timing.PACE_AGE
-        able = [peer for peer in peers.values() if peer.round > since and not (peer.saturated and replica.saturated)]
-        return replica.pacing.better({peer.node: peer.pace for peer in able if peer.pace})
+        return () if self._overruled else nodes[:1]

@@ -4,9 +4,9 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from kestrel.load.pace import Pace
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.logtime import Face
-from kestrel.log.pace import Pace
 from kestrel.log.route import Route
 
 

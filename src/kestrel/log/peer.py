@@ -3,10 +3,10 @@
 from collections import deque
 
 from kestrel.errors import Unreadable
+from kestrel.load.pace import Pace
 from kestrel.log.entry import Entry, Log, NoSuchEntry, Snapshot
 from kestrel.log.logtime import Face, Sample
 from kestrel.log.messages import Ack, Fitness
-from kestrel.log.pace import Pace
 
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20

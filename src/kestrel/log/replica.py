@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from kestrel import levels, limits
+from kestrel.load.pace import Pace
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase, Stuck
 from kestrel.log.entry import COMMITS, Log, NoSuchEntry, Progress
@@ -32,7 +33,6 @@ from kestrel.log.messages import (
     PreVote,
     Pull,
 )
-from kestrel.log.pace import Pacing
 from kestrel.log.peer import read_after
 from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
@@ -88,8 +88,8 @@ class Replica:
         """Set by the host: the free bytes of its disk, less what has yet to be written."""
         self._leader_committed = NEVER
         """When it last heard that its leader's commit had moved."""
-        self.pacing = Pacing()
-        """Fed by the host."""
+        self.pace = Pace()
+        """Set by the host, for acknowledgements."""
         self.level: int = levels.PREVIOUS
         """Set by the host during a takeover: the cluster's."""
         self.is_planned = False
@@ -240,9 +240,7 @@ class Replica:
         self.twin = None
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
-            self.leader = Leader(
-                self, now, candidate.peers if candidate else {}, bool(candidate and candidate.relieved)
-            )
+            self.leader = Leader(self, now, candidate.peers if candidate else {})
             self.takeovers += bool(candidate and candidate.is_uninvited and old.leader)  # A new log had none.
             self._standbys = (self.node,)
             phases = candidate.began.items() if candidate else ()
@@ -483,8 +481,8 @@ class Replica:
                 marked = log.damaged or log.synced == 0 < log.last
                 face = self.watch.face(now, log.last_time)
                 state = (source.round, face, source.gap, self.fenced, self.warm, self.fitness, marked)
-                pace = self.pacing.offer(now.monotonic)
-                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, pace, self.saturated))
+                load = self.pace, self.saturated
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state, *load))
 
     def _finds_leader_silent(self, now: Now) -> bool:
         if self.leader:

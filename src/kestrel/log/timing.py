@@ -26,10 +26,6 @@ CAMPAIGN = 3.0
 """A takeover that makes no progress for this long starts again."""
 HANDOVER = 1.0
 HANDOVER_RETRY = 10.0
-HAND_BACK = 2.0
-"""A stand-in returns the log once its slow leader has been well for this long."""
-PACE_AGE = 0.05
-"""The most by which the pace in an acknowledgement trails a busy follower's."""
 
 
 class Now(Struct, frozen=True, gc=False):

@@ -38,7 +38,8 @@ from kestrel.configure import leader as configuring
 from kestrel.control import api as control_api
 from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
-from kestrel.control.effort import IDLE, LEAST_FREE, STANDBY, Efforts, FreeCores, Saturation, Usage
+from kestrel.control.effort import IDLE, LEAST_FREE, Efforts, FreeCores, Saturation, Usage
+from kestrel.control.escapes import Escapes
 from kestrel.control.pulse import Pulse
 from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
@@ -130,7 +131,7 @@ class Node:
         self.control = Control(self)
         self.pulse = Pulse(view, self.network, lambda: self.wal.sync_seconds if self.partitions else None)
         self.pulse.on_change(self.replication.poll_all)
-        self.pulse.on_pace = self._tell_pace
+        self.pulse.on_pace, self._escapes = self._tell_pace, Escapes(view, self.pulse, self.efforts)
         self.rejections = Rejections(config.dir / "rejections.json")
         self.api = Api() if Role.GATEWAY in config.roles else None
         loss_api.install(
@@ -200,13 +201,12 @@ class Node:
             *self.control.troubles.describe(),
             *self.network.refusals[:_MOST_REFUSALS],
         )
-        pacings = (each.replica.pacing for each in self.partitions.values())
         return NodeReport(
             ready=self.ready,
             missing_files=self.files.holdings.missing,
             partitions=partitions,
             archive=self.config.archive if Role.STORE in self.config.roles else None,
-            slow=self.pulse.slow_for_status(pacings, now) or "",
+            slow=self.pulse.slow_for_status(now) or "",
             alarms=alarms,
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,
@@ -270,11 +270,8 @@ class Node:
             self.fail(error)
 
     def _tell_pace(self) -> None:
-        meter, now = self.pulse.meter, time.monotonic()
-        leads_several = sum(each.replica.leader is not None for each in self.partitions.values()) > 1
-        for number, partition in self.partitions.items():
-            cost = (1 - STANDBY) * self.efforts.of_logs.get(number, IDLE).cores
-            partition.replica.pacing.measure(meter.recent, meter.lasting, cost, now, leads_several)
+        if self._escapes.review({number: each.replica for number, each in self.partitions.items()}, time.monotonic()):
+            self.replication.poll_all()
 
     async def _watch_health(self) -> None:
         saturation = Saturation(len(os.sched_getaffinity(0)))

@@ -33,7 +33,7 @@ SENDERS_S = 5.0
 def standbys_with_room(partition: Home) -> list[str]:
     """For a leader. It goes by the paces that choose an heir."""
     replica, now = partition.replica, partition.node.now().monotonic
-    own = replica.pacing.offer(now)
+    own = replica.pace
     if own.busy < LEAST_BUSY or replica.leader is None:
         return []
     return [

@@ -21,7 +21,7 @@ LONGEST_S = 0.15
 
 
 def is_worth_waiting(partition: Home) -> bool:
-    pace = partition.replica.pacing.offer((now := partition.node.now()).monotonic)
+    pace, now = partition.replica.pace, partition.node.now()
     if pace.busy < LEAST_BUSY or pace.busy + pace.lost < LEAST_WANTED:
         return False
     return now.wall_ms - partition.log.last_time < 1000 * LONGEST_S

@@ -7,6 +7,7 @@ import contextvars
 import pickle
 
 from kestrel.cluster.view import ClusterView
+from kestrel.load.lost_time import Cores
 from kestrel.node.node import Node
 from kestrel.node.report import work_of
 from kestrel.storage.store import with_files
@@ -27,6 +28,8 @@ class Process:
         self.tasks = {}
         self.busy = 0.0
         """The share of the time in which its loop seems to compute, unless it is stopped."""
+        self.waited_s = self.rivals = 0.0
+        """How long its loop has waited for its one core, and the share of that core which other programs use."""
         self._ran_s, self._ran_until = 0.0, world.loop.time()
         self.node = self.network = None
         """It has a network once it listens."""
@@ -52,8 +55,12 @@ class Process:
         self._ran_s, self._ran_until = self._ran_s + self.busy * max(0.0, now - self._ran_until), now
         return self._ran_s
 
-    async def stutter(self, share=0.5, slice_s=0.02, only_while=lambda: True):
-        """It loses that share of its time, in slices, until this is cancelled."""
+    def cores(self):
+        """Its own processes use what the rivals leave."""
+        return Cores(1, 1.0, 1 - self.rivals)
+
+    async def stutter(self, share=0.5, slice_s=0.02, only_while=lambda: True, waits=False):
+        """It loses that share of its time, in slices, until this is cancelled. It is stopped, or waits for its core."""
         loop = self.world.loop
         while self.alive:
             stopped_s = slice_s * self.world.random.uniform(0.5, 1.5)
@@ -63,6 +70,7 @@ class Process:
                 try:
                     await asyncio.sleep(stopped_s)
                 finally:
+                    self.waited_s += waits * (loop.time() - self._ran_until)
                     self._ran_until = loop.time()
                     loop.resume(self)
             await asyncio.sleep(stopped_s * (1 - share) / share)

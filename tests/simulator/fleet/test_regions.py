@@ -6,7 +6,7 @@ import pytest
 
 from kestrel.cluster.distances import LONGEST_TRIP_S, MEMORY_MINUTES, Distances, remote_zones
 from kestrel.control.coordinator import REST_S
-from kestrel.control.slowness import HOLD_S
+from kestrel.load.slowness import HOLD_S
 from tests.simulator.fleet import etcd
 from tests.simulator.fleet.faults import LAYOUTS
 from tests.simulator.fleet.run import simulate

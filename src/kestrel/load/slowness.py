@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel.log.pace import Pace
+from kestrel.load.pace import Pace
 from kestrel.topics import topic
 
 TICK_S = 0.1

@@ -1,0 +1,59 @@
+# One decider for leaders
+
+## The problem
+
+In 0.7.0 a leader handed over when its loop lost time, and its stand-in later handed back. For a minute the coordinator charged the planned leader, and not the real one.
+Waits for a core counted as lost time, although a log's own work causes them. Trials, relapses and a lasting excess limited the moves that followed, and a probe of speed caused more of them.
+
+## The decisions
+
+| Decision | Replaces |
+|---|---|
+| Waits for a busy core count only as far as other programs take more of the node's cores than of the heir's. Stops and stolen time count in full, and so do waits beside idle cores, which come from a quota. | The cap for a node's own workers |
+| A leader adds up what it loses beyond 15%, or beyond 1.5 times a follower's loss. It leaves when that reaches 50 ms and its loop suffers. An heir whose machine leads nothing comes first. | The rule for a moment, and the lasting excess |
+| An heir that loses time too leaves only for a loss over 35%, and not to a replica that has just given the log up. | Trials and their relapses |
+| The coordinator adopts the heir at once. It gives the old leader nothing to lead for 30 s, which doubles each time. | Hand-backs, and the minute of waiting |
+| Machines have no handicap. | [The probe of speed](machine-speed.md) |
+
+`log/` now only lists the followers that could take over, and offers `transfer_to`. The rules are in `load/escape.py` and `load/pace.py`.
+
+The first rule needs one new figure, `Pace.rivals`. Each second, a node takes its own processes' time off the time that its cores were in use. Nodes that share their cores therefore see about the same rivals, and the busiest sees the fewest.
+
+## In the simulated fleet
+
+`python -m experiments.controls.handovers 4` prints a column. Each figure is one seed. The first column is the code before this change, with the simulator's new waits for a core.
+
+| Changes of leader | Before | First try | **Kept** |
+|---|---|---|---|
+| All lose 30% in stops of 0.1 s, for 25 s | In 8 of 40 seeds | In 0 of 4 | **In 0 of 40** |
+| All lose 40% in stops of 0.2 s | In 1 of 4 | In 0 of 4 | **In 0 of 12** |
+| Whoever leads waits 28% for its own core, for 100 s | 6, 6, 8, 7 | | **0, 0, 0, 0** |
+| The same with 60% | 10, 10, 12, 8 | | **0, 0, 0, 0** |
+| Whoever leads is stopped for 28% | 6, 6, 7, 5 | 5, 4, 4, 5 | **1, 1, 1, 1** |
+| The same with 50% | 6, 6, 6, 6 | | **2, 2, 2, 2** |
+
+| Seconds until a leader has left | Before | First try | **Kept** |
+|---|---|---|---|
+| It is stopped for 26% | Over 20, 6.4, 1.4, 12.1 | All over 20 | Over 20, 6.5, 1.5, 11.8 |
+| 33% | 0.5, 0.6, 1.9, 0.4 | 1.6, 2.9, 2.4, 1.6 | 0.7, 0.6, 1.7, 0.7 |
+| 50% | 0.5, 0.5, 0.5, 0.6 | 0.7 each | 0.5, 0.4, 0.5, 0.5 |
+| 50%, and its followers for 20% | 0.5, 0.6, 0.5, 0.6 | 0.9, 0.9, 0.8, 1.0 | 0.6, 0.7, 0.5, 0.6 |
+| It waits 50% behind other programs | 0.5, 0.5, 0.5, 0.6 | 0.7, 0.6, 0.6, 0.6 | 0.5, 0.4, 0.4, 0.4 |
+
+## What failed, and wrong guesses
+
+- **The first try** added up the loss beyond 20%, to 100 ms. It left later than 0.7.0, since the meter forgives a loop's worst slot, and so reads low until the loop suffers.
+- For the same reason, an heir that lost 28% seemed to have led well, and the log went round. That judgment now uses the figure that forgives nothing.
+- With 50 ms, one long stop could decide by itself, against offers from before the stop. One of 12 seeds moved a log so. One look now counts for 0.1 s at most.
+- **Comparing the share of all cores that others use** was not built. A machine with 16 of 32 cores in use would have seemed as crowded as one whose only two are shared with busy loops.
+
+## What it costs
+
+- A machine whose processor is merely slower than the others now leads as much as they do, until a log queues there and is spread. Machines of different speeds were not run.
+- A log stays if all three of its machines lose time alike, even if others are well. Before, a loss that lasted a minute could move it, but only if none of them was marked slow.
+- A recovered node gets a log again only from balancing or another handover, and no longer after 2 s.
+- If two heirs in a row really are slow, the log stays with the second for up to five minutes.
+
+## During an upgrade
+
+A node of 0.7.0 states no rivals, so no leader leaves for it because of waits for a core. Under a coordinator of 0.7.0, a new heir keeps its log and is adopted after a minute. A new coordinator adopts an old stand-in at once, which ends its wish to hand back.
