@@ -32,7 +32,6 @@ from urllib.parse import urlencode, urlsplit
 import psutil
 
 from kestrel.http.tokens import Kind, Tokens
-from kestrel.log.pace import REMEMBERED_S
 from kestrel.node.supervisor import LIFELINE
 from kestrel.storage.wal import memory
 
@@ -100,8 +99,7 @@ def event(event_id: str, advertiser: str = "a1", campaign: str = "c1", **fields:
 
 
 def wait_for_all_clear(cluster: "Cluster") -> None:
-    """On a busy machine a new leader may give up its log at once. Status then calls it slow for `REMEMBERED_S`."""
-    wait_until(lambda: cluster.status()["state"] == "healthy", "every alarm to end", REMEMBERED_S + 60)
+    wait_until(lambda: cluster.status()["state"] == "healthy", "every alarm to end")
 
 
 class Cluster:
