@@ -6,4 +6,15 @@
 - **Fix:** in a topic's `id` and `user`, bytes that trimming would change become hexadecimal. Doing so for all unprintable bytes was the other option, but would spell every small counter otherwise than Parquet does.
 - **Cost:** those ids are spelled otherwise in a topic than in Parquet.
 - **Test:** `test_binary_ids_and_users_stay_distinct` in `tests/loading/test_protobuf_values.py`.
-- **What remains:** Parquet's binary columns are still trimmed, as in 0.7.0, unless `--verbatim` is given. Stored ids and digests depend on that reading. See `tests/known_bugs/test_2280_binary_ids_in_parquet.py`.
+
+## Parquet
+
+Parquet's binary columns were still trimmed, so the same 1,000 counters lost as many there.
+
+- **Fix:** bytes with a control character are no text, so in `id` and `user` they are sent as they are, as `--verbatim` always did. Sources' digests keep the earlier reading.
+- **Cost:** if an earlier release imported such ids with `--clean`, importing the file again adds the events that were merged, and counts again each one that was trimmed and counted.
+- **Test:** `test_binary_numbers_in_parquet_are_never_trimmed` in `tests/loading/test_damaged_names.py`.
+- **What remains:** bytes that are all printable, such as `A ` beside `A`, are cleaned as text. Such an id is rejected with both flags named, and `--clean` trims it. See `tests/known_bugs/test_2280_binary_ids_in_parquet.py`.
+
+That remainder has no safe fix. Hive and Impala store text as bytes, so `A ` may be a padded `A`, and `--clean` is the user's word that it is. Earlier releases stored it as `A`.
+Any other reading, hexadecimal included, would count every row of such a file twice when it is imported again, which the manual calls safe.

@@ -1,4 +1,4 @@
-"""Bug 2280: bytes in a Parquet file that happen to be UTF-8 are cleaned as text."""
+"""Bug 2280: bytes in a Parquet file that happen to be printable text are cleaned as text."""
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -9,7 +9,7 @@ from tests.known_bugs.expecting import known_bug, require
 from tests.loading.test_sources import load  # noqa: F401
 
 
-@known_bug("stored ids and digests depend on that reading")
+@known_bug("they may be padded text, which --clean promises to trim and earlier imports have trimmed")
 @pytest.mark.parametrize("flags", [[], ["--clean"]])
 def test_binary_ids_all_count(load, flags):  # noqa: F811
     same = {"type": "click", "advertiser": load.name, "campaign": "c", "time": load.minute}

@@ -14,6 +14,7 @@ import pytest
 
 from kestrel.errors import Invalid
 from kestrel.loading.mapping import Mapping
+from kestrel.loading.rows import bytes_of
 from kestrel.loading.source import Layout, Source
 from tests.cluster import event
 from tests.loading.test_kafka import brokers  # noqa: F401
@@ -74,4 +75,4 @@ def test_a_damaged_compressed_file_gives_no_event(tmp_path, pack):
 def test_a_sound_one_is_read_whole_after_its_check(tmp_path, pack):
     data = (json.dumps(event("e")) + "\n").encode() * 3
     (path := tmp_path / "events").write_bytes(pa.compress(data, pack) if isinstance(pack, str) else pack(data))
-    assert b"".join(part.convert().ndjson for part in Source(str(path), Layout(), Mapping()).parts()) == data
+    assert b"".join(bytes_of(part.convert().json) for part in Source(str(path), Layout(), Mapping()).parts()) == data

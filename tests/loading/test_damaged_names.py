@@ -83,7 +83,7 @@ def test_renaming_a_key_hides_no_bad_byte_in_a_name(key):
     others = {name: value for name, value in EVENT.items() if name != key.lower()}
     sound = json.dumps(others | {key: "M\ufffdnchen", "userAgent": "Bot?"}, ensure_ascii=False).encode()
     events = to_events([sound.replace(b"?", b"\xfc"), sound.replace("\ufffd".encode(), b"\xfc")], Mapping())
-    columns, indexes, _ = events.decoded()
+    columns, indexes = events.decoded().columns, events.decoded().indexes
     assert events.lines[indexes].tolist() == [0]
     assert columns.text("user_agent").to_arrow().to_pylist() == ["Bot\ufffd"]
 
@@ -92,3 +92,14 @@ def test_bad_bytes_in_one_message_reject_no_other():
     sound = json.dumps(EVENT | {"campaign": "c\ufffd"}, ensure_ascii=False).encode()
     events = to_events([sound, sound.replace("\ufffd".encode(), b"\xff")], Mapping())
     assert events.decoded().indexes.tolist() == [0]
+
+
+@pytest.mark.parametrize("flags", [[], ["--clean"], ["--verbatim"]])
+@pytest.mark.parametrize("order", ["big", "little"])
+def test_binary_numbers_in_parquet_are_never_trimmed(read, tmp_path, flags, order):
+    ids, path = [number.to_bytes(8, order) for number in range(1000)], tmp_path / "ids.parquet"
+    same = {"type": "click", "advertiser": "a", "campaign": "c", "time": 1_799_064_000_000}
+    pq.write_table(pa.Table.from_pylist([{"id": each, "user": each, **same} for each in ids]), path)
+    result = read(path, *flags)
+    assert not result.rejects and result.events == read(path, "--verbatim").events
+    assert len({each["id"] for each in result.events}) == len({each["user"] for each in result.events}) == len(ids)

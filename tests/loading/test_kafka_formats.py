@@ -130,7 +130,9 @@ def sample(name, advertiser="a1", **fields):
 
 async def decoded(formats, *values):
     messages = [SimpleNamespace(value=lambda each=each: each, offset=lambda: 0) for each in values]
-    if error := await formats.decode({Partition("events", 0): (stretch := Stretch(messages))}):
+    if error := await formats.decode(
+        {Partition("events", 0): (stretch := Stretch(messages, values=[each or b"" for each in values]))}
+    ):
         raise error
     return stretch
 

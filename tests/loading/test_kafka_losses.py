@@ -152,7 +152,7 @@ def test_a_library_that_skips_messages_after_a_pause_is_refused(monkeypatch):
 
 
 def message_at(partition, offset, error=None):
-    place = {"topic": lambda: "events", "partition": lambda: partition, "offset": lambda: offset}
+    place = {"topic": lambda: "events", "partition": lambda: partition, "offset": lambda: offset, "value": bytes}
     return SimpleNamespace(error=lambda: error, **place)
 
 

@@ -42,7 +42,7 @@ def load(request, tmp_path):
             with path.open("w", newline="", encoding="utf-8") as file:
                 csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
         source = Source(str(path), Layout(), replace(MEASURED, **flags))
-        parts = [part.events(source.mapping) for part in source.parts()]
+        parts = [part.events() for part in source.parts()]
         events = [json.loads(line, parse_int=str) for part in parts for line in part.json.to_pylist()]
         return events, [each.reason for part in parts for each in part.rejects]
 
@@ -173,7 +173,7 @@ def test_a_mark_is_proven_from_any_part_of_a_file_and_never_in_a_pipe(tmp_path, 
     (path := tmp_path / "log.csv").write_text("id;type;advertiser;campaign;time;note;winPrice\n" + "".join(rows))
     with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as cat:
         source = Source(f"/dev/fd/{cat.stdout.fileno()}" if is_pipe else str(path), Layout(), Mapping(**AMOUNT))
-        parts = [part.events(source.mapping) for part in source.parts()]
+        parts = [part.events() for part in source.parts()]
     sent = {json.loads(line).get("winPrice") for part in parts for line in part.json.to_pylist()}
     assert len(parts) > 1 and sent == {None, "2.50"} | (set() if is_pipe else {"750.125"})
 
@@ -205,7 +205,7 @@ def test_a_summed_field_may_first_turn_up_late_in_json(tmp_path, small_pieces):
     rows = [{"id": f"e{n}", **EVENT} | ({"winPrice": 1} if n == 9 else {}) for n in range(10)]
     (path := tmp_path / "log.ndjson").write_text("".join(json.dumps(row) + "\n" for row in rows))
     source = Source(str(path), Layout(), MEASURED)
-    assert sum(len(part.events(source.mapping).lines) for part in source.parts()) == 10
+    assert sum(len(part.events().lines) for part in source.parts()) == 10
 
 
 def test_a_consumer_waits_for_the_key_of_an_amount_and_does_not_move_a_summed_one():

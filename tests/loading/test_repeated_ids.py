@@ -3,7 +3,10 @@
 import asyncio
 import json
 import random
+import subprocess
+import sys
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -16,7 +19,11 @@ from kestrel.client.delivery import Parcel
 from kestrel.client.transport import Reply, Transport
 from kestrel.errors import Conflict
 from kestrel.loading import loader
+from kestrel.loading.cleaning import Spelling
+from kestrel.loading.mapping import Mapping
 from kestrel.loading.rows import Events
+from kestrel.loading.source import Layout, Source
+from kestrel.loading.timeformat import TimeFormat
 from kestrel.names import partition_of
 from kestrel.sources import lookups, stored
 from kestrel.sources.keys import keys_of, verdicts
@@ -198,6 +205,43 @@ def test_a_file_is_recognized_when_it_is_sorted_and_saved_again(load):
     status, _, error = run(load, *saved_again, "--tz=+00:07")
     assert status and "was imported with --tz UTC" in error and load.clicks == 3
     assert outcome(load, *saved_again, "--tz=UTC")[1] == 3 and load.clicks == 3
+
+
+@pytest.mark.parametrize("is_piped", [(False, True), (True, False), (True, True)])
+def test_a_sorted_file_is_recognized_in_a_pipe(load, is_piped):
+    def send(is_piped, step, zone):
+        rows = [f"{n},click,{load.name},c,{time.strftime('%F %T', time.gmtime(at - n))},,\n" for n in range(3)]
+        name = load.write(rows[::step], header=HEADER)
+        command = [sys.executable, "-m", "kestrel", "import", "-" if is_piped else name, f"--tz={zone}"]
+        return subprocess.run(command, input=Path(name).read_text(), text=True, capture_output=True, timeout=120)
+
+    at = load.minute // 1000
+    assert send(is_piped[0], 1, "UTC").returncode == 0
+    assert "was imported with --tz UTC" in send(is_piped[1], -1, "+00:07").stderr and load.clicks == 3
+
+
+def test_the_least_id_is_that_of_a_valid_row_in_any_part(tmp_path, small_pieces):
+    numbers = random.Random(1).sample(range(100, 200), 100)
+    rows = [{"ref": f" {n}", "type": "click" if n > 102 else "flawed", "time": "2027-01-04 12:00"} for n in numbers]
+    (tmp_path / "a.csv").write_text("ref,type,time\n" + "".join(",".join(row.values()) + "\n" for row in rows))
+    (tmp_path / "a.ndjson").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    named = {"advertiser": "a", "campaign": "c"}
+    mapping = Mapping({"id": ("ref",)}, named, time=TimeFormat(None, "+01:00"), spelling=Spelling.CLEAN)
+    for name in "a.csv", "a.ndjson":
+        source = Source(str(tmp_path / name), Layout(), mapping)
+        assert source.least_row(next(source.parts())) == ("103", "a", "click", "c", 29_984_400)
+
+
+def test_a_sorted_file_is_recognized_when_its_day_and_month_are_swapped(start_cluster, tmp_path, monkeypatch, capsys):
+    def send(date, pattern, step):
+        rows = [(n, "c", f"{date}/{time.gmtime().tm_year - 1} 12:0{n}", "", "") for n in range(3)]
+        return run(load, rows[::step], "--tz=UTC", f"--time-format={pattern}/%Y %H:%M", "--no-wait")
+
+    load = Importer(start_cluster("--partitions", "1", "--retention", "800d"), tmp_path, monkeypatch, capsys)
+    assert send("03/04", "%d/%m", 1)[0] == 0
+    assert "was imported with --time-format %d/%m, and now has %m/%d" in send("03/04", "%m/%d", -1)[2]
+    assert send("04/03", "%m/%d", -1)[1]["duplicates"] == 3  # It was saved again in the other order.
+    assert send("05/04", "%d/%m", 1)[0] == send("04/05", "%d/%m", 1)[0] == 0  # Two days' reports.
 
 
 def test_a_file_is_recognized_although_its_first_row_was_rejected_for_its_time(load):

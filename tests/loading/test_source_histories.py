@@ -56,6 +56,12 @@ def write(path, rows):
     return path.write_text("\n".join([*[",".join(Row._fields)] * is_table, *lines, ""]))
 
 
+@pytest.fixture(autouse=True)
+def without_a_log(monkeypatch):
+    """These worlds have none in which to look up the rows that were sent."""
+    monkeypatch.setattr(loader.Loader, "_compare", lambda _: asyncio.sleep(0))
+
+
 class World:
     def __init__(self, seed, folder):
         self.draw, self.folder, self.suffix = random.Random(seed), folder, (".csv", ".ndjson", ".parquet")[seed % 3]

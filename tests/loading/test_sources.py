@@ -221,9 +221,10 @@ def test_fingerprints_never_change(tmp_path):
     )
     source, comparison = Source(str(path), Layout(), mapping), Comparison(None, mapping)
     for part in source.parts():
-        comparison.add(hashed(part, Answer(None, 0, 0, 2**43), mapping, comparison.was_taken)[1], [])
+        comparison.add(hashed(part, Answer(None, 0, 0, 2**43), comparison.was_taken)[1], [])
     found = comparison.finish(source.row_ids)
     header = b'[["type","advertiser","campaign","time","note"]]'
     assert found.fingerprint.flags.pop("header") == sha256(header).digest()[:8]
+    assert found.fingerprint.flags.pop("copied") == b""
     stored = registry.encode(found)
     assert (len(stored), sha256(stored).hexdigest()[:16]) == (405, "7bf9b9ce824c4962")

@@ -8,6 +8,7 @@ import pytest
 from kestrel.cli import files
 from kestrel.errors import KestrelError
 from kestrel.loading.loader import Loader
+from kestrel.loading.screening import Screen
 from tests.client.fake_gateway import FakeGateway
 
 
@@ -21,6 +22,8 @@ async def test_after_a_restore_nothing_is_called_durable_or_skipped(tmp_path, mo
 
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(Loader, "learn_settings", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Screen, "note_readings", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Loader, "_compare", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(Loader, "_send_all", send_all)
     (tmp_path / "log.csv").write_text("id,type,advertiser,campaign,time\ne,click,a,c,1799064000000\n")
     files.add_arguments(parser := argparse.ArgumentParser(), "10m")
@@ -40,6 +43,7 @@ async def test_no_file_is_left_out_before_its_rows_were_compared(tmp_path, monke
 
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(Loader, "learn_settings", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(Screen, "note_readings", lambda *_: asyncio.sleep(0))
     monkeypatch.setattr(Loader, "_compare", compare)
     for name in "ab":
         (tmp_path / name).write_text(f"id,type,advertiser,campaign,time\n{name},click,a,c,1799064000000\n")

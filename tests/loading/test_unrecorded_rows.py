@@ -10,8 +10,7 @@ from msgspec.structs import replace
 from kestrel.cli.main import main
 from kestrel.client import Access
 from kestrel.client.gateways import Gateways
-from kestrel.loading import claiming
-from kestrel.loading.fingerprints import Comparison
+from kestrel.loading import claiming, fingerprints
 from kestrel.loading.loader import Loader
 from kestrel.names import partition_of
 from kestrel.sources import registry, stored
@@ -76,7 +75,7 @@ def test_a_row_that_an_old_source_rejected_at_a_time_without_records_stays_rejec
 
     rows = [*load.rows[:2], load.rows[2].replace("click", "clik")]
     with monkeypatch.context() as patch:
-        patch.setattr(claiming, "Comparison", lambda known, mapping, has_copies: Comparison(known, mapping))
+        patch.setattr(fingerprints, "BEGUN_WITH_COPIES", "another note")
         assert "1 row rejected" in load(rows)
     monkeypatch.setattr(claiming.Claimant, "_ask", ask)
     assert "may count under another id" in load(load.rows[:5]) and load.clicks == 4

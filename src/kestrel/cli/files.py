@@ -23,12 +23,12 @@ from kestrel.loading.amounts import MARKS
 from kestrel.loading.claiming import Spool, source_names
 from kestrel.loading.cleaning import Spelling
 from kestrel.loading.duplicates import COMPARED_ROWS, REMEMBERED_IDS, Duplicates
-from kestrel.loading.loader import BODY_BYTES, Loader
+from kestrel.loading.loader import Loader
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Events, column_key, shown
+from kestrel.loading.rows import bytes_of, column_key, shown
 from kestrel.loading.screening import Screen
-from kestrel.loading.source import FORMATS, Layout, Source, usable_parts
+from kestrel.loading.source import FORMATS, Layout, Source
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.settings import MINUTE_MS
 from kestrel.times import format_duration, format_time, parse_duration
@@ -234,15 +234,14 @@ def _layout(args: argparse.Namespace) -> Layout:
 
 def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, duplicates: Duplicates) -> None:
     for source in sources:
-        for part in usable_parts(source, from_line):
-            _, events = part.events(source.mapping).split_at(from_line)
-            rejected = list(events.rejects)
-            for batch in events.batches(BODY_BYTES):
-                duplicates.add(source.name, batch.lines, decoded := batch.decoded(source.mapping.added_types or ()))
-                valid = Events(batch.lines, batch.json).without(decoded.reasons)
-                rejected += valid.rejects
-                sys.stdout.buffer.write(valid.ndjson)
-            rejects.add(source.name, sorted(rejected, key=lambda reject: reject.line))
+        for part in (part for part in source.parts() if part.last_line >= from_line):
+            part.check_start()
+            decoded = (events := part.events()).decoded(source.mapping.added_types)
+            skipped = dict.fromkeys(range(events.lines.searchsorted(from_line)), "")
+            duplicates.add(source.name, events.lines, decoded.without(skipped))
+            valid = events.without(decoded.reasons | skipped)
+            sys.stdout.buffer.write(bytes_of(valid.json))
+            rejects.add(source.name, [reject for reject in valid.rejects if reject.line >= from_line])
             sys.stdout.buffer.flush()
             if duplicates.held >= COMPARED_ROWS:
                 duplicates.judge_by_order(rejects)
@@ -276,7 +275,7 @@ async def _load(
             _explain_stop(loader, sources, error)
             raise
     seconds = time.monotonic() - began
-    _explain_unchecked(loader.screen)
+    _explain_uncovered(loader.screen)
     if args.json:
         summary = {
             "saved": loader.saved,
@@ -300,13 +299,11 @@ async def _load(
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
 
 
-def _explain_unchecked(screen: Screen) -> None:
+def _explain_uncovered(screen: Screen) -> None:
     for flag, minute in sorted(screen.uncovered.items()):
         name, value = flag.split(" ", 1)
         command = f"kestrel measure {name} {shlex.quote(value)} --from {format_time(minute * MINUTE_MS)}"
         note(f"Warning: the {name[2:]} {value} does not cover all the imported minutes. To cover them, run: {command}")
-    if not screen.partitions:
-        note("Warning: until the cluster's upgrade is finished, rows are not compared with earlier imports and events.")
 
 
 def _explain_stop(loader: Loader, sources: Sequence[Source], cause: BaseException) -> None:

@@ -4,13 +4,15 @@ A command's module has a docstring (its help, with an example), `add_arguments(p
 """
 
 import argparse
+import contextlib
+import gc
 import importlib
 import io
 import os
 import signal
 import sys
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -140,6 +142,17 @@ def _run(args: argparse.Namespace) -> int:
     return status
 
 
+@contextlib.contextmanager
+def _without_collections() -> Iterator[None]:
+    """What a command imports lasts as long as its process, so the garbage collector need never visit it."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     if arguments[:1] == ["help"]:
@@ -149,7 +162,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        parser = build_parser(arguments[0] if arguments else None)
+        with _without_collections() if argv is None else contextlib.nullcontext():
+            parser = build_parser(arguments[0] if arguments else None)
         args = _parse(parser, arguments)
         if "run_command" not in args:
             parser.print_help()

@@ -7,15 +7,13 @@ file changes meanwhile.
 import asyncio
 import os
 import pickle
-import threading
-from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from tempfile import gettempdir
 from time import monotonic
-from typing import IO, Any
+from typing import IO, TypeVar
 
 import msgspec
 import numpy as np
@@ -25,15 +23,18 @@ from msgspec.structs import replace
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Request, Transport
 from kestrel.errors import Conflict, Invalid
-from kestrel.levels import trimmed
 from kestrel.limits import MIB
 from kestrel.loading.fingerprints import Comparison, Hashed, hashed, without_rows
 from kestrel.loading.rowids import numbers_in
-from kestrel.loading.rows import Events, Integers, Reject
+from kestrel.loading.rows import Events, Integers
 from kestrel.loading.screening import Reasons, Screen
-from kestrel.loading.source import FilePart, Source, read_next, usable_parts
+from kestrel.loading.source import FilePart, Source, converting, read_parts
 from kestrel.sources import wire
 from kestrel.sources.wire import BEGUN_WITH_COPIES, SOURCES_IN_COMMAND, Answer, Claim, Fingerprint, check_name
+
+T = TypeVar("T")
+Outgoing = tuple[int, Callable[[], Events]]
+"""The last line of a part, and what gives its events."""
 
 PARTS_AT_ONCE = 4
 QUESTIONS_AT_ONCE = 16
@@ -59,32 +60,22 @@ def source_names(name: str, files: Sequence[str]) -> list[str]:
 
 
 class Spool:
-    """Events in a temporary file. Any thread may use it."""
+    """Values in a temporary file."""
 
     def __init__(self, file: IO[bytes]) -> None:
-        self._file, self._writing = file, threading.Lock()
+        self._file = file
 
-    def add(self, last_line: int, events: Events) -> FilePart:
-        read = self.keep(events.lines, events.json, events.rejects)
-        return FilePart(last_line, lambda: Events(*read()))
-
-    def keep(self, *values: object) -> Callable[[], Any]:
-        """Returns what reads them back."""
-        raw = pickle.dumps(values)
-        packed = pa.compress(raw, "zstd")
-        with self._writing:
-            offset = self._file.tell()
-            try:
-                self._file.write(packed)
-                self._file.flush()
-            except OSError as error:
-                with suppress(OSError):  # Closing it later would try to write the rest again.
-                    self._file.close()
-                raise Invalid(f"can't keep the events in {gettempdir()}: {error.strerror}; set TMPDIR") from error
-        return partial(self._read, offset, len(packed), len(raw))
-
-    def _read(self, offset: int, size: int, raw_size: int) -> Any:
-        return pickle.loads(pa.decompress(os.pread(self._file.fileno(), size, offset), raw_size, "zstd"))
+    def keep(self, value: T) -> Callable[[], T]:
+        """Returns what reads it back, on any thread."""
+        offset, length = self._file.tell(), len(raw := pickle.dumps(value))
+        try:
+            size = self._file.write(pa.compress(raw, "zstd"))
+            self._file.flush()
+        except OSError as error:
+            with suppress(OSError):  # Closing it later would try to write the rest again.
+                self._file.close()
+            raise Invalid(f"can't keep the events in {gettempdir()}: {error.strerror}; set TMPDIR") from error
+        return lambda: pickle.loads(pa.decompress(os.pread(self._file.fileno(), size, offset), length, "zstd"))
 
 
 class Claimant:
@@ -93,10 +84,10 @@ class Claimant:
     ) -> None:
         self._transport, self._screen, self._call = transport, screen, screen.call
         self._spool, self._apart_from, self._count_again = spool, [*apart_from], count_again
-        self._parts: dict[Source, list[FilePart]] = {}
+        self._parts: dict[Source, list[Outgoing]] = {}
         self._answered_at = 0.0
         self._recorded = Claim({})
-        self._new_rows: dict[Source, list[Callable[[], Any]]] = {}
+        self._new_rows: dict[Source, list[Callable[[], list[np.ndarray]]]] = {}
         """Each reads the arguments of `without_rows` for one part."""
         self._rejected = defaultdict[Source, list[Integers]](list)
 
@@ -108,15 +99,13 @@ class Claimant:
             answers = await self._ask(sources)
             self._answered_at = monotonic()
             for index, (name, source) in enumerate(sources.items()):
-                parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
-                found, comparison = await self._read(name, source, parts, answers[name])
+                found, comparison = await self._read(name, source, answers[name], index == 0 and from_line > 1)
                 if comparison.new_times:
                     claim.new_times[name] = comparison.new_times
                 if found:
                     claim.sources[name] = found if len(found.spans) <= room else replace(found, spans=b"")
                     room -= len(claim.sources[name].spans)
-                    if self._screen.partitions:
-                        claim.homes[name] = sorted(comparison.homes)
+                    claim.homes[name] = sorted(comparison.homes)
             if await self._record(claim):
                 # Ids depend on the record, so a cluster that lacks it would count the rows again under other ids.
                 self._recorded, self._transport.cluster = claim, next(iter(answers.values())).cluster or None
@@ -149,10 +138,10 @@ class Claimant:
         return without_rows(known, indexes, rows, events) if len(indexes) else None
 
     async def _record(self, claim: Claim) -> bool:
-        body = msgspec.json.encode(trimmed(claim))
+        body = msgspec.json.encode(claim)
         return bool((await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"])
 
-    def parts(self, source: Source) -> Iterator[FilePart]:
+    async def parts(self, source: Source) -> AsyncIterator[Outgoing]:
         """Those that were recorded."""
         for number, part in enumerate(parts := self._parts[source], 1):
             source.bytes_read = (source.size or 0) * number // len(parts)
@@ -171,13 +160,13 @@ class Claimant:
         return answers
 
     async def _read(
-        self, name: str, source: Source, parts: Iterator[FilePart], answer: Answer
+        self, name: str, source: Source, answer: Answer, is_resumed: bool
     ) -> tuple[wire.Source | None, Comparison]:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
-            comparison = Comparison(answer.source, source.mapping, has_copies=bool(self._screen.partitions))
+            comparison = Comparison(answer.source, source.mapping)
             source.was_taken = comparison.was_taken
-            self._parts[source] = await self._spool_all(source, parts, answer, comparison)
+            self._parts[source] = await self._spool_all(source, answer, comparison, is_resumed)
             found = comparison.finish(source.row_ids)
         except Conflict as error:
             raise Conflict(
@@ -197,31 +186,28 @@ class Claimant:
         return found, comparison
 
     async def _spool_all(
-        self, source: Source, parts: Iterator[FilePart], answer: Answer, comparison: Comparison
-    ) -> list[FilePart]:
-        def convert(part: FilePart) -> tuple[FilePart, Hashed, list[Reject]]:
+        self, source: Source, answer: Answer, comparison: Comparison, is_resumed: bool
+    ) -> list[Outgoing]:
+        async def spool(part: FilePart) -> Outgoing:
             now = answer.after(round(1000 * (monotonic() - self._answered_at)))  # A pipe may take hours.
-            events, hashes = hashed(part, now, source.mapping, comparison.was_taken)
-            new = (each[hashes.is_new] for each in (hashes.indexes, hashes.rows, hashes.events))
-            self._new_rows[source].append(self._spool.keep(*new))
-            return self._spool.add(part.last_line, events), hashes, events.rejects
+            events, hashes = await converting(hashed, part, now, comparison.was_taken)
+            reasons = await self._screen.barred(hashes) | _doubtful(hashes, answer)
+            hashes.is_new[np.isin(hashes.places, [*reasons])] = False
+            comparison.add(hashes, events.rejects)
+            new = [each[hashes.is_new] for each in (hashes.indexes, hashes.rows, hashes.events)]
+            self._new_rows[source].append(self._spool.keep(new))
+            events = events.without(reasons)
+            room.release()
+            return part.last_line, self._spool.keep(Events(events.lines, events.json, events.rejects))
 
-        self._new_rows[source] = []
-        spooled: list[FilePart] = []
-        converting: deque[asyncio.Future[tuple[FilePart, Hashed, list[Reject]]]] = deque()
-        try:
-            while (part := await read_next(parts)) or converting:
-                if part:
-                    converting.append(asyncio.ensure_future(asyncio.to_thread(convert, part)))
-                if not part or len(converting) >= PARTS_AT_ONCE:
-                    kept, hashes, rejects = await converting.popleft()
-                    reasons = await self._screen.barred(hashes) | _doubtful(hashes, answer)
-                    kept, hashes = _without(kept, hashes, reasons, source)
-                    comparison.add(hashes, rejects)
-                    spooled.append(kept)
-        finally:
-            await asyncio.gather(*converting, return_exceptions=True)
-        return spooled
+        self._new_rows[source], spooling, room = [], [], asyncio.Semaphore(PARTS_AT_ONCE)
+        async with task_group() as tasks:
+            async for part in read_parts(source):
+                if part.is_first and not is_resumed:
+                    await converting(part.check_start)
+                await room.acquire()
+                spooling.append(tasks.create_task(spool(part)))
+        return [each.result() for each in spooling]
 
 
 def _doubtful(part: Hashed, answer: Answer) -> Reasons:
@@ -229,17 +215,4 @@ def _doubtful(part: Hashed, answer: Answer) -> Reasons:
     if not answer.source or BEGUN_WITH_COPIES in answer.source.flags:
         return {}
     is_doubtful = (part.indexes < answer.source.rows) & (part.times < max(answer.unrecorded, answer.forgotten))
-    return dict.fromkeys(part.indexes[part.is_new & is_doubtful].tolist(), _MAY_COUNT)
-
-
-def _without(part: FilePart, hashes: Hashed, reasons: Reasons, source: Source) -> tuple[FilePart, Hashed]:
-    """Rejects new rows of a spooled part."""
-
-    def convert() -> Events:
-        events = part.convert()
-        ids = events.decoded(source.mapping.added_types or ()).columns.text("id").to_arrow()
-        return events.without({at: own[row] for at, row in enumerate((numbers_in(ids) - 1).tolist()) if row in own})
-
-    if not (own := reasons and {row: reasons[row] for row in hashes.indexes.tolist() if row in reasons}):
-        return part, hashes
-    return FilePart(part.last_line, convert), hashes._replace(is_new=hashes.is_new & ~np.isin(hashes.indexes, [*own]))
+    return dict.fromkeys(part.places[part.is_new & is_doubtful].tolist(), _MAY_COUNT)

@@ -7,11 +7,12 @@ if a loader cleaned it, and only the user knows whether there is such a route. S
 from enum import Enum
 from functools import reduce
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.loading import values
-from kestrel.loading.rows import Faults, layout_of, mask_of, shown
+from kestrel.loading.rows import Faults, bytes_of, layout_of, mask_of, shown
 from kestrel.names import clean_name
 
 ADVICE = "pass --clean to clean it, or --verbatim if the same events also reach the cluster by another route"
@@ -34,8 +35,10 @@ class Spelling(Enum):
 
 
 def cleaned(field: str, text: pa.Array) -> pa.Array:
-    text = pc.utf8_trim_whitespace(text)
-    data = layout_of(text)[1]
+    offsets, data = layout_of(text)
+    ends = data.take([offsets[:-1], offsets[1:] - 1], mode="clip") if len(data) else data
+    if ends.view(np.int8).min(initial=0x21) <= 0x20:  # White space begins and ends with such a byte.
+        data = layout_of(text := pc.utf8_trim_whitespace(text))[1]
     if field in ("advertiser", "campaign") and (data.max(initial=0) >= 0x80 or not data.all()):
         return values.each(text, clean_name)  # Plain ASCII needs nothing but the trimming.
     if field == "ip" and (is_number := pc.ascii_is_decimal(text)).true_count:
@@ -45,7 +48,7 @@ def cleaned(field: str, text: pa.Array) -> pa.Array:
 
 def reject_rewritten(field: str, text: pa.Array, faults: Faults, pattern: str = RESPELLED) -> None:
     """The one test of a damaged name, for whatever is compared as text: in events, rates and block lists."""
-    if any(map(layout_of(text)[1].tobytes().__contains__, b".,+ '\xa0\x80")):  # Each pattern needs one of these bytes.
+    if any(map(bytes_of(text).__contains__, b".,+ '\xa0\x80")):  # Each pattern needs one of these bytes.
         is_rewritten = mask_of(pc.match_substring_regex(text, f"^(?:{pattern})$"))
         if field == "ip" and is_rewritten.any():  # For privacy, an address may be cut to three octets.
             is_rewritten = is_rewritten & ~mask_of(pc.match_substring_regex(text, r"^\d+\.\d+\.\d+$"))

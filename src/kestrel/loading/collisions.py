@@ -1,4 +1,4 @@
-"""Lists a consumer's events that don't count, because an event with another campaign or amount has their id.
+"""Lists a consumer's events that don't count, because a different event has their id.
 
 The log says which those are. A look-up reads minutes of it, so the consumer rests between look-ups for much longer
 than they take. Neither sending nor committing waits for one, and the events that it can't cover are tallied.
@@ -29,7 +29,7 @@ REST_FOR_EACH_S = 20
 _PATIENCE_S = 2.0
 _MOST_BATCHES = 200_000
 """A trickle makes a batch of each event, and a batch takes about a kilobyte."""
-_REASON = "is that of an event with another campaign or amount, so this one does not count"
+_REASON = "is that of an event with another campaign, user, time or amount, so this one does not count"
 
 
 class Keyed(NamedTuple):
@@ -52,11 +52,11 @@ class Collisions:
     def keyed(self, events: Events, offsets: Integers, edges: Integers) -> list[list[Keyed]]:
         """For the events between each two edges, what to `add` once they are durable. Any thread may call it."""
         groups, summed = [list[Keyed]() for _ in edges[1:]], self._mapping.summed
-        for columns, indexes in of_any_type(events):
-            keys, ids = keys_of(columns, id_keys(columns)[:, 0], summed), columns.text("id").to_arrow()
-            names, ends = columns.text("advertiser").to_arrow(), indexes.searchsorted(edges)
+        for each in of_any_type(events):
+            keys, ids = keys_of(each.columns, id_keys(each.columns)[:, 0], summed), each.text("id")
+            names, ends = each.text("advertiser"), each.indexes.searchsorted(edges)
             for group, own in zip(groups, map(slice, ends, ends[1:]), strict=True):
-                group.append(Keyed(keys[own], offsets[indexes[own]], ids[own], names[own], summed))
+                group.append(Keyed(keys[own], offsets[each.indexes[own]], ids[own], names[own], summed))
         return groups
 
     def add(self, partition: str, batches: list[Keyed]) -> None:
@@ -82,7 +82,7 @@ class Collisions:
         except (KestrelError, OSError, LookupError, ValueError):  # A proxy may answer anything.
             return
         for (partition, batch), verdicts in zip(held, found, strict=True):
-            rows = np.flatnonzero(verdicts == Verdict.OTHER).tolist()
+            rows = np.flatnonzero(verdicts > Verdict.SAME).tolist()
             listed = [Reject(int(batch.offsets[row]), f"id {shown(batch.ids[row])} {_REASON}", "") for row in rows]
             self._rejects.write(partition, listed)
             self.differing, self._rows = self.differing + len(rows), self._rows - len(verdicts)

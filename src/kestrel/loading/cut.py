@@ -21,8 +21,7 @@ class LastColumn:
         self._pieces: deque[tuple[str, pa.Array]] = deque(maxlen=_PIECES)
 
     def add(self, rows: Rows) -> None:
-        if len(rows.lines):
-            self._pieces.append([*rows.columns.items()][-1])
+        self._pieces.append([*rows.columns.items()][-1])
 
     def doubt(self) -> str:
         """About the last cell that was added. Empty if there is none."""

@@ -1,9 +1,10 @@
 """Events as the cluster will read them, from its own decoder."""
 
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from kestrel import limits
@@ -12,16 +13,24 @@ from kestrel.counting.decode import Router
 from kestrel.errors import Invalid
 
 
-class Decoded(NamedTuple):
+@dataclass
+class Decoded:
     columns: Columns
     """Of the valid events."""
     indexes: NDArray[np.int64]
     """Their places among all the events."""
     reasons: dict[int, str]
     """By place, why the cluster will reject the others."""
+    _texts: dict[str, pa.Array] = field(default_factory=dict, init=False)
 
-    def without(self, places: Collection[int]) -> Columns:
-        return self.columns.take(~np.isin(self.indexes, [*places])) if places else self.columns
+    def text(self, name: str) -> pa.Array:
+        if name not in self._texts:
+            self._texts[name] = self.columns.to_arrow((name,))[name].chunk(0)
+        return self._texts[name]
+
+    def without(self, places: Collection[int]) -> "Decoded":
+        keep = ~np.isin(self.indexes, [*places])
+        return Decoded(self.columns.take(keep), self.indexes[keep], self.reasons) if places else self
 
 
 def decode(text: memoryview, offsets: NDArray[np.int32], added_types: Sequence[str] = ()) -> Decoded:

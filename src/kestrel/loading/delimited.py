@@ -20,7 +20,7 @@ from kestrel.errors import Invalid
 from kestrel.limits import KIB
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.quotes import Quotes
-from kestrel.loading.rows import Events, Integers, Mask, Reject, Rows, column_key, distinct_keys, lines_of, mask_of
+from kestrel.loading.rows import Integers, Mask, Reject, Rows, bytes_of, column_key, distinct_keys, lines_of, mask_of
 from kestrel.loading.text import Text
 
 DELIMITERS = ("\t", ",", ";", "|")
@@ -56,10 +56,7 @@ def read_delimited(
     text.give_back(head.split("\n", skipped)[-1])
     table = _Table(text, delimiter, names, mapping, _usual_width(lines[skipped:], delimiter), len(was_taken) > 0)
     above = [*table.rows_among_titles(lines[: max(0, skipped - 1)])]
-    while True:
-        first, piece = text.line, text.read_lines()
-        if not piece:
-            return
+    for first, piece in text.pieces():
         rows = table.parse(piece, first)
         for number in _other_headers(piece, first, delimiter, names, mapping.needed_keys) if has_header else ():
             if number in rows.lines or any(number == each.line for each in rows.rejects):  # Not within quotes.
@@ -73,15 +70,22 @@ def read_delimited(
 
 def _other_headers(piece: str, first: int, delimiter: str, names: list[str], needed: set[str]) -> Iterator[int]:
     """Files that were joined may have their columns in different orders."""
-    lines = lines_of(piece.encode())
-    numbers = np.arange(first, first + len(lines))
-    for key in sorted(needed, key=len, reverse=True):
-        has_word = mask_of(pc.match_substring(lines, key.partition("_")[0], ignore_case=True))
+    data, words = piece.encode(), [key.partition("_")[0] for key in sorted(needed, key=len, reverse=True)]
+    if not words or (words[0].isascii() and _folded(words[0].encode()) not in _folded(data)):
+        return
+    numbers = first + np.arange(len(lines := lines_of(data)))
+    for word in words:
+        has_word = mask_of(pc.match_substring(lines, word, ignore_case=True))
         lines, numbers = lines.filter(has_word), numbers[has_word]
-    for number, line in zip(numbers.tolist(), lines.to_pylist(), strict=True) if needed else ():
+    for number, line in zip(numbers.tolist(), lines.to_pylist(), strict=True):
         keys = [*map(column_key, _cells(line.lstrip("\ufeff"), delimiter))]
         if needed.issubset(keys) and "\n".join(keys).rstrip() != "\n".join(map(column_key, names)).rstrip():
             yield number
+
+
+def _folded(data: bytes) -> bytes:
+    """Like `bytes.lower` for letters, but several times as quick."""
+    return (np.frombuffer(data, np.uint8) | 0x20).tobytes()
 
 
 def _has_digit(cells: list[str]) -> bool:
@@ -170,7 +174,7 @@ class _Table:
         odd = self._parse_odd(piece, first, is_regular)
         if not is_regular.any():
             return odd
-        regular = self._parse_regular(bytes(Events(numbers, lines.filter(is_regular)).ndjson), numbers[is_regular])
+        regular = self._parse_regular(bytes_of(lines.filter(is_regular)), numbers[is_regular])
         if regular is None:
             raise Invalid(f"the rows from line {first:,} on can't be read as a table; is --format right?")
         order = np.argsort(both := np.append(regular.lines, odd.lines))

@@ -5,7 +5,6 @@ row was the original, and the loader asks it once the rows are durable. A dry ru
 """
 
 from collections import deque
-from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -59,15 +58,12 @@ class Duplicates:
         self.window_ms = milliseconds
         self._ids = Ids(Settings(dedup_window_ms=milliseconds))
 
-    def add(
-        self, name: str, lines: Integers, decoded: Decoded, rejected: Collection[int] = (), is_skipped: bool = False
-    ) -> None:
-        """`rejected` holds the indexes of events that were not written."""
-        columns, lines = decoded.without(rejected), lines[decoded.indexes[~np.isin(decoded.indexes, [*rejected])]]
+    def add(self, name: str, lines: Integers, written: Decoded, from_line: int = 1) -> None:
+        columns, lines = written.columns, lines[written.indexes]
         keys = keys_of(columns, (hashes := id_keys(columns))[:, 0], self.summed)
         files = np.full(len(lines), self._files.setdefault(name, len(self._files)), np.int32)
-        ids, names = columns.text("id").to_arrow(), columns.text("advertiser").to_arrow().dictionary_encode()
-        self._sent.append(Sent(keys, hashes, lines, files, np.full(len(lines), is_skipped), ids, names))
+        ids, names = written.text("id"), written.text("advertiser").dictionary_encode()
+        self._sent.append(Sent(keys, hashes, lines, files, lines < from_line, ids, names))
         self.held += len(lines)
 
     def take(self) -> Sent | None:
@@ -109,6 +105,6 @@ class Duplicates:
             rejects.write(names[file], [Reject(line, _REASON, "") for line in lines])
 
     def judge_by_order(self, rejects: Rejects) -> None:
-        """Where no log can be asked."""
+        """For a dry run."""
         if sent := self.take():
             self.judge(sent, rejects, np.zeros(len(sent.lines), np.uint8), np.zeros(len(sent.lines), np.bool_))

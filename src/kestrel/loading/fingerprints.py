@@ -4,22 +4,24 @@ A row is *taken* once an import has recorded that it will send it. A taken row m
 never been saved, so it may be mended. The hashes here are stored, so they must be the same in every release.
 """
 
+import dataclasses
 import zlib
 from hashlib import sha256
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel.counting.text import Text, hash_keys
 from kestrel.errors import Conflict, Invalid
 from kestrel.loading.jsonrows import damaged
-from kestrel.loading.mapping import Mapping
+from kestrel.loading.mapping import REQUIRED, Mapping
 from kestrel.loading.measures import fitted
-from kestrel.loading.rowids import RowIds, numbers_in
-from kestrel.loading.rows import Events, Integers, Mask, Reject
+from kestrel.loading.rowids import RowIds, numbers_in, unhashed
+from kestrel.loading.rows import Events, Integers, Mask, Reject, Rows
 from kestrel.loading.source import FilePart
 from kestrel.names import partition_of
 from kestrel.sources import wire
@@ -37,6 +39,8 @@ class Hashed(NamedTuple):
     """Columns with an entry for each valid event of a part."""
 
     lines: Integers
+    places: Integers
+    """Its index among the events to send, if it is one of them."""
     indexes: Integers
     """Of its row among the file's, from 0."""
     rows: Hashes
@@ -48,21 +52,21 @@ class Hashed(NamedTuple):
     """Whether this import takes it, and no earlier one has."""
 
 
-def hashed(part: FilePart, answer: Answer, mapping: Mapping, was_taken: Mask) -> tuple[Events, Hashed]:
+def hashed(part: FilePart, answer: Answer, was_taken: Mask) -> tuple[Events, Hashed]:
     """Also returns the events to send. It rejects those that the cluster would, so that their rows aren't taken."""
-    events = part.convert()
-    columns, valid, reasons = events.decoded(mapping.added_types or ())
-    placed = columns.to_arrow(("id", "type", "advertiser", "campaign", "time"))
-    numbers = numbers_in(placed["id"].combine_chunks())
-    rows = hash_keys(*(Text.from_arrow(each.combine_chunks()) for each in placed.columns))[:, 0]
-    if part.unhashed is not None:
-        rows = rows + part.unhashed[numbers - part.last_line - 1]
+    events, batch, mapping = part.convert(), part.batch, part.source.mapping
+    decoded = events.decoded(mapping.added_types)
+    columns, valid, numbers = decoded.columns, decoded.indexes, numbers_in(decoded.text("id"))
+    rows = hash_keys(*(Text.from_arrow(decoded.text(name)) for name in REQUIRED))[:, 0]
+    if isinstance(batch, Rows) and (others := unhashed(batch)) is not None:
+        rows = rows + others[numbers - part.last_line - 1]
     clock, is_old, is_new = format_time(answer.clock), columns.time < answer.oldest, columns.time > answer.newest
     too_old = dict.fromkeys(valid[is_old].tolist(), f"time is older than retention, by the cluster's clock, {clock}")
     too_new = dict.fromkeys(valid[is_new].tolist(), f"time is in the future, by the cluster's clock, {clock}")
-    json = (part.convert_for_digest() if part.convert_for_digest else events).json
+    is_own_digest = isinstance(batch, Rows) and mapping.reads == "table" and mapping.is_own_digest(batch.names)
+    json = (events if is_own_digest else part.under(dataclasses.replace(mapping, for_digest=True))).json
     whole, advertisers = hash_keys(Text.from_arrow(json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
-    events, flawed = fitted(events, mapping, part.flaws, part.survey)
+    events, flawed = fitted(events, mapping, part.flaws, part.source.survey)
     is_known = _among(was_taken, numbers - 1)
     misnamed = damaged(events, mapping) if flawed and is_known.any() else {}
     for index in valid[is_known & (np.isin(events.lines[valid], [*part.flaws]) | np.isin(valid, [*misnamed]))].tolist():
@@ -71,17 +75,15 @@ def hashed(part: FilePart, answer: Answer, mapping: Mapping, was_taken: Mask) ->
     flaws = {int(numbers[at]): flawed[int(valid[at])] for at in np.flatnonzero(np.isin(valid, [*flawed]))}
     is_flawed = np.isin(numbers, [*flaws])
     flawed = dict(zip(valid[is_flawed].tolist(), map(flaws.__getitem__, numbers[is_flawed].tolist()), strict=True))
-    reasons = reasons | too_old | too_new | flawed
-    partitions = partitions_of(columns.text("advertiser"), answer.partitions or 1)
-    is_new = ~(is_known | np.isin(valid, [*reasons]))
-    return (
-        events.without(reasons),
-        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, partitions, is_new),
-    )
+    reasons = decoded.reasons | too_old | too_new | flawed
+    homes = partitions_of(decoded.text("advertiser"), answer.partitions or 1)
+    is_new, places = ~(is_known | np.isin(valid, [*reasons])), valid - np.searchsorted(sorted(reasons), valid)
+    found = Hashed(events.lines[valid], places, numbers - 1, rows, whole, advertisers, columns.time, homes, is_new)
+    return events.without(reasons), found
 
 
-def partitions_of(advertisers: Text, count: int) -> Integers:
-    names = advertisers.to_arrow().dictionary_encode()
+def partitions_of(advertisers: pa.Array, count: int) -> Integers:
+    names = advertisers.dictionary_encode()
     homes = np.array([partition_of(name, count) for name in names.dictionary.to_pylist()], np.int64)
     return homes.take(np.asarray(names.indices))
 
@@ -116,10 +118,9 @@ class _Digest:
 class Comparison:
     """Of one file, whose parts are added in any order. It raises `Conflict` if the file differs from its source."""
 
-    def __init__(self, known: Fingerprint | None, mapping: Mapping, has_copies: bool = False) -> None:
+    def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
         self._known = known
-        has_copies = BEGUN_WITH_COPIES in known.flags if known else has_copies
-        self._notes = {BEGUN_WITH_COPIES: b""} if has_copies else {}
+        self._notes = {} if known and BEGUN_WITH_COPIES not in known.flags else {BEGUN_WITH_COPIES: b""}
         self.homes = set[int]()
         """The partitions of the taken rows."""
         self._sends_dropped = mapping.drop_unmapped and bool(mapping.renamed)

@@ -50,13 +50,14 @@ class Formats:
         """Ends each stretch before a message whose schema can't be had, so that it stays uncommitted, and says why."""
         error: Invalid | None = None
         for key, stretch in stretches.items():
-            for index, message in enumerate(stretch.messages):
-                if (value := message.value() or b"")[:1] != b"\0" or value[:FRAME_BYTES] in self._readers:
+            for index, value in enumerate(stretch.values):
+                if value[:FRAME_BYTES] in self._readers or value[:1] != b"\0":
                     continue
                 try:
                     await self._learn(value, may_ask=error is None)
                 except Invalid as cause:
-                    stretch.messages, stretch.following = stretch.messages[:index], message.offset() or 0
+                    stretch.following = stretch.messages[index].offset() or 0
+                    del stretch.messages[index:], stretch.values[index:]
                     error = error or Invalid(f"offset {stretch.following} of {key} is not committed, since {cause}")
                     break
         if self.may_be_binary:
@@ -91,7 +92,7 @@ class Formats:
                 raise Invalid(f"its schema, number {number}, can't be read: {error}") from error
 
     def _decode(self, stretch: Stretch) -> None:
-        stretch.decoded = values = stretch.values
+        values = stretch.values
         for at in range(0, len(values), READ_TOGETHER):
             with suppress(Exception):  # The libraries raise whatever damaged bytes lead to.
                 values[at : at + READ_TOGETHER] = self._as_json(values[at : at + READ_TOGETHER])

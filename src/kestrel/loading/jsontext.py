@@ -4,11 +4,10 @@ from collections.abc import Iterable
 from typing import Any
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.loading.rows import layout_of
+from kestrel.loading.rows import bytes_of, layout_of
 
 _encoder = msgspec.json.Encoder(decimal_format="number", enc_hook=str)
 
@@ -46,16 +45,15 @@ def _values(column: pa.Array) -> tuple[str, pa.Array]:
     kind = column.type
     if pa.types.is_string(kind):
         return '"', _escaped(column)
-    if (
-        pa.types.is_floating(kind)
-        or pa.types.is_integer(kind)
-        or pa.types.is_boolean(kind)
-        or pa.types.is_decimal(kind)
-    ):
+    if is_fraction(kind) or pa.types.is_integer(kind) or pa.types.is_boolean(kind):
         return "", numbers(column)
     if pa.types.is_temporal(kind):
         return '"', column.cast(pa.string())
     return "", pa.array([None if value is None else dumps(value) for value in column.to_pylist()], pa.string())
+
+
+def is_fraction(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
 
 
 def numbers(column: pa.Array) -> pa.Array:
@@ -65,9 +63,8 @@ def numbers(column: pa.Array) -> pa.Array:
 
 
 def _escaped(text: pa.Array) -> pa.Array:
-    _, data = layout_of(text)
-    special = data[(data < 0x20) | (data == ord('"')) | (data == ord("\\"))]
-    # From the highest code down, so that backslashes are doubled before new ones come in.
-    for code in np.unique(special)[::-1].tolist():
+    data, codes = bytes_of(text), b'\\"'  # Backslashes are doubled before new ones come in.
+    codes += bytes(range(0x20)) if layout_of(text)[1].min(initial=0x20) < 0x20 else b""
+    for code in filter(data.__contains__, codes):
         text = pc.replace_substring(text, chr(code), dumps(chr(code))[1:-1])
     return text

@@ -68,14 +68,10 @@ class Stretch:
     """Its first offset, if it is the first since the partition was assigned or rewound."""
     generation: int = 0
     """Rises with each of those. What was read in an earlier one must not be committed."""
-    decoded: list[bytes] | None = None
-    """Each message as JSON, if some may be Avro or Protobuf."""
+    values: list[bytes] = field(default_factory=list)
+    """Of its messages. `Formats` turns Avro and Protobuf into JSON."""
     flaws: dict[int, str] = field(default_factory=dict)
     """By index, why a message could not be decoded."""
-
-    @property
-    def values(self) -> list[bytes]:
-        return [message.value() or b"" for message in self.messages] if self.decoded is None else self.decoded
 
 
 class Commit(NamedTuple):
@@ -154,36 +150,32 @@ class Topic:
     def is_current(self, partition: Partition, generation: int) -> bool:
         return self._generations[partition] == generation
 
-    async def metadata(self, partitions: Iterable[Partition]) -> dict[Partition, str] | None:
-        """Of their last commits. None if the brokers can't say yet."""
-        asked = [TopicPartition(*key) for key in partitions]
-        with suppress(KafkaException):
-            answers = await _call(self._asking, _answers, self._observer.committed, asked)
-            return {_key(each): each.metadata or "" for each in answers}
-        return None
+    async def metadata(self, partitions: Iterable[Partition]) -> dict[Partition, str]:
+        """Of their last commits. Empty if the brokers can't say yet."""
+        answers = await self._ask(_answers, self._observer.committed, [TopicPartition(*key) for key in partitions])
+        return {_key(each): each.metadata or "" for each in answers or ()}
 
     async def lag(self) -> int | None:
         """How many offsets of this member's partitions lie past the committed ones, if the brokers say."""
-        if (assigned := self._assigned) is not None:
-            with suppress(KafkaException):
-                return await _call(self._asking, self._lag, assigned)
-        return None
+        return None if self._assigned is None else await self._ask(self._lag, self._assigned)
 
     async def find_deleted(self) -> list[tuple[Partition, range]] | None:
         """The offsets that were passed over because Kafka had deleted them. None if the brokers can't say yet."""
         gaps = self._gaps[:]
-        with suppress(KafkaException):
-            deleted = await _call(self._asking, self._deleted, gaps) if gaps or self._origins is None else []
+        if (deleted := await self._ask(self._deleted, gaps) if gaps or self._origins is None else []) is not None:
             del self._gaps[: len(gaps)]
-            return deleted
-        with suppress(KafkaException):  # They never will of a topic that is gone.
-            living = (await _call(self._asking, self._observer.list_topics, None, _BROKER_S)).topics
-            self._gaps = [gap for gap in self._gaps if gap.partition.topic in living]
-        return None
+        elif living := await self._ask(self._observer.list_topics, None, _BROKER_S):  # They never will of a gone topic.
+            self._gaps = [gap for gap in self._gaps if gap.partition.topic in living.topics]
+        return deleted
 
     async def learn_cluster(self, topic: str) -> None:
+        if found := await self._ask(self._observer.list_topics, topic, _BROKER_S):
+            self.cluster = found.cluster_id or ""
+
+    async def _ask(self, question: Callable[..., T], *arguments: Any) -> T | None:
         with suppress(KafkaException):
-            self.cluster = (await _call(self._asking, self._observer.list_topics, topic, _BROKER_S)).cluster_id or ""
+            return await _call(self._asking, question, *arguments)
+        return None
 
     async def close(self) -> None:
         for thread, client in (self._reading, self._consumer), (self._asking, self._observer):
@@ -239,6 +231,7 @@ class Topic:
                 gaps.append(Gap(partition, expected, offset))
             if message.error() is None:
                 stretch.messages.append(message)
+                stretch.values.append(message.value() or b"")
                 offset += 1
             expected = stretch.following = offset
         self._expected[partition] = stretch.following

@@ -1,10 +1,9 @@
-"""Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
+"""Sends files to a cluster: one thread reads, two convert, and several requests are in flight."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import replace
-from functools import cache, partial
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -17,14 +16,13 @@ from kestrel.client.transport import Request
 from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
-from kestrel.loading.claiming import Claimant, Spool
-from kestrel.loading.decoded import Decoded
+from kestrel.loading.claiming import Claimant, Outgoing, Spool
 from kestrel.loading.duplicates import COMPARED_ROWS, Duplicates
 from kestrel.loading.measures import with_measured_fields
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Events, Reject
+from kestrel.loading.rows import Events, bytes_of
 from kestrel.loading.screening import Screen
-from kestrel.loading.source import Source, check_start, read_next
+from kestrel.loading.source import Source, converting, read_parts
 from kestrel.sources.wire import Verdict
 
 BODY_BYTES = 2 * MIB
@@ -80,8 +78,7 @@ class Loader:
     async def learn_settings(self, sources: Sequence[Source]) -> None:
         """Call this first. It says which rows are duplicates, and what the cluster counts."""
         self._duplicates.set_window((await self._get("/v1/dedup-window"))["milliseconds"])
-        with suppress(Conflict, NotFound):  # The upgrade to level 7 is not finished.
-            await self.screen.learn_partitions()
+        await self.screen.learn_partitions()
         await self._learn_fields(sources)
         self._duplicates.summed = sources[0].mapping.summed
 
@@ -123,9 +120,7 @@ class Loader:
 
     async def _compare(self) -> None:
         """Call it with no request in flight, so that no row's original is among the next ones."""
-        if not self.screen.partitions:
-            self._duplicates.judge_by_order(self.rejects)
-        elif sent := self._duplicates.take():
+        if sent := self._duplicates.take():
             found = await self.screen.verdicts(sent.keys, sent.advertisers, self._duplicates.summed, earlier=True)
             is_new = found == Verdict.NEW
             found[is_new] = await self.screen.verdicts(
@@ -154,17 +149,8 @@ class Loader:
         async with task_group() as tasks:
             for index, source in enumerate(sources):
                 self._next = max(self._next, (index, 1))
-                parts = self._claimant.parts(source) if self._claimant else source.parts()
-                is_noted, from_line = bool(self._claimant) or not self.screen.partitions, self._next[1]
-                while part := await read_next(parts):
-                    if source.size is None and not self._claimant:  # A pipe may outlast any setting.
-                        await self._learn_fields([source])
-                    if part.is_first and part.last_line >= from_line:
-                        await asyncio.to_thread(check_start, source, part)
-                    convert = cache(part.convert if self._claimant else partial(part.events, source.mapping))
-                    if not is_noted and part.last_line >= from_line:
-                        events = await asyncio.to_thread(convert)
-                        is_noted = await self.screen.note_reading(source, events, self._count_again)
+                parts = self._claimant.parts(source) if self._claimant else self._checked_parts(source, self._next[1])
+                async for last_line, convert in parts:
                     if self._duplicates.held >= COMPARED_ROWS:
                         await until_in_flight(0)
                         await self._compare()
@@ -172,39 +158,40 @@ class Loader:
                     while self._receipts.full:
                         await asyncio.sleep(POLL_S)
                     # Not the line after: a line of a JSON document may go on in the next part.
-                    start, self._next = self._next, max(self._next, (index, part.last_line))
+                    start, self._next = self._next, max(self._next, (index, last_line))
                     self._unfinished.append(start)
                     sending.add(tasks.create_task(self._send(source, convert, start)))
 
-    async def _send(self, source: Source, convert: Callable[[], Events], start: tuple[int, int]) -> None:
-        async def decode(batch: Events) -> Decoded:
-            decoded = await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
-            await self.screen.learn_for(decoded.columns)
-            return decoded
+    async def _checked_parts(self, source: Source, from_line: int) -> AsyncIterator[Outgoing]:
+        async for part in read_parts(source):
+            convert = cache(part.events)
+            if source.size is None:  # A pipe may outlast any setting.
+                await self._learn_fields([source])
+            if part.last_line >= from_line:
+                if part.is_first:
+                    await converting(part.check_start)
+                await self.screen.note_readings(part, convert, self._count_again)
+            yield part.last_line, convert
 
-        skipped, events = (await asyncio.to_thread(convert)).split_at(start[1])
-        for batch in skipped.batches(BODY_BYTES):
-            self._duplicates.add(source.name, batch.lines, await decode(batch), is_skipped=True)
-        rejects = list(events.rejects)
-        for batch in events.batches(BODY_BYTES):
-            lines, decoded = batch.lines, await decode(batch)
-            parcel = Parcel(bytes(batch.ndjson), len(lines))
+    async def _send(self, source: Source, convert: Callable[[], Events], start: tuple[int, int]) -> None:
+        events = await converting(convert)
+        decoded = await converting(events.decoded, source.mapping.added_types)
+        await self.screen.learn_for(decoded)
+        reasons, skipped = dict[int, str](), int(events.lines.searchsorted(start[1]))
+        for batch in events.batches(BODY_BYTES, skipped):
+            parcel = Parcel(bytes_of(events.json[batch]), batch.stop - batch.start)
             try:
                 delivery = await parcel.deliver(self._client.transport, self._patience)
             except Conflict:
                 self.has_lost = True
                 raise
-            self._duplicates.add(
-                source.name, lines, decoded, rejected := [each.index or 0 for each in delivery.rejected]
-            )
-            if source.mapping.summed or source.mapping.viewed:
-                self.screen.note_uncovered(decoded.without(rejected))
+            reasons |= (rejected := {batch.start + (each.index or 0): each.reason for each in delivery.rejected})
             if self._claimant and rejected and not parcel.in_doubt:
-                columns, valid, _ = decoded
-                self._claimant.note_rejected(source, columns.text("id").to_arrow().filter(np.isin(valid, rejected)))
+                self._claimant.note_rejected(source, decoded.text("id").filter(np.isin(decoded.indexes, [*rejected])))
             self._saved += delivery.saved
             self._receipts.add(delivery.receipts)
-            for each in delivery.rejected:
-                rejects.append(Reject(int(lines[each.index or 0]), each.reason, each.event.decode()))
-        self.rejects.add(source.name, sorted(rejects, key=lambda reject: reject.line))
+        self._duplicates.add(source.name, events.lines, written := decoded.without(reasons), start[1])
+        if source.mapping.summed or source.mapping.viewed:
+            self.screen.note_uncovered(written.without(range(skipped)))
+        self.rejects.add(source.name, [each for each in events.without(reasons).rejects if each.line >= start[1]])
         self._unfinished.remove(start)

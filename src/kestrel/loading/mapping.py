@@ -24,6 +24,7 @@ COMPARED = (*NAMES, "user", "ip", "publisher", "server")
 """The fields whose whole text decides what counts."""
 AGENT_AS_ONE_WORD = "useragent"
 """The key of `UserAgent`. Sources store digests of keys, so `column_key` can't make it `user_agent`."""
+_ZERO = pa.scalar(0, pa.int32())
 _TYPES = pa.array(BUILT_IN_TYPES)
 _YES = pa.array(["1", "1.0", "true", "t", "yes", "y"])
 _NO = pa.array(["0", "0.0", "false", "f", "no", "n"])
@@ -113,6 +114,10 @@ class Mapping:
         fixed = {*self.constants, *(["type"] if self.click_column else []), *(["id"] if self.make_ids else [])}
         named = {**{name: (name,) for name in FIELDS if name not in fixed}, **self.columns}
         return {name: tuple(map(column_key, columns)) for name, columns in named.items()}
+
+    def columns_of(self, name: str) -> tuple[str, ...]:
+        """Those behind any field, also one that is only kept."""
+        return self.sources.get(name) or ((self.amounts | self.keys).get(name, name),)
 
     @cached_property
     def read_keys(self) -> set[str]:
@@ -261,7 +266,7 @@ class Mapping:
             if all(key in columns for key in keys):
                 decode = rows.decoders.get(name)
                 parts = [values.each(columns[key], decode) if decode else columns[key] for key in keys]
-                fields[name] = self._field(name, parts, [*columns.values()], faults)
+                fields[name] = self.read_field(name, parts, [*columns.values()], faults)
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
@@ -271,18 +276,19 @@ class Mapping:
         fields["time"] = pa.array(self.time.read(fields["time"], faults))
         return {name: fields.pop(name) for name in FIELDS if name in fields} | fields
 
-    def _field(self, name: str, columns: list[pa.Array], row: list[pa.Array], faults: Faults) -> pa.Array:
+    def read_field(self, name: str, columns: list[pa.Array], row: list[pa.Array], faults: Faults) -> pa.Array:
         if name == "time" and len(columns) == 1 and pa.types.is_timestamp(columns[0].type):
             return columns[0]
         as_text = values.as_text if name in FIELDS else partial(values.as_kept_text, for_digest=self.for_digest)
         written = [as_text(name, column, faults) for column in columns]
         parts = [self._spelled(name, each) for each in written]
-        if self._rejects_changes(name):
+        for at, column in enumerate(columns) if name in ("id", "user") and not self.for_digest else ():
+            parts[at] = values.untrimmed_if_binary(column, written[at], parts[at])
+        is_strict = self._rejects_changes(name)
+        if is_strict or (name == "id" and self.spelling is Spelling.UNDECLARED):
             for before, after in zip(written, parts, strict=True):
-                cleaning.reject_changed(name, before, after, faults)
-        elif name == "id" and self.spelling is Spelling.UNDECLARED:
-            for before, after in zip(written, parts, strict=True):
-                cleaning.reject_changed(name, cleaning.without_padding(before, after, row), after, faults)
+                own = before if is_strict else cleaning.without_padding(before, after, row)
+                cleaning.reject_changed(name, own, after, faults)
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
         for part in parts if name in COMPARED and len(parts) > 1 and not self.verbatim else ():
             cleaning.reject_rewritten(name, part, faults, cleaning.ROUNDED)  # An id may have a price of 2.0 in it.
@@ -316,7 +322,7 @@ class Mapping:
         """`name` is empty for a column that is no field. An absent value becomes null."""
         if not self.verbatim:
             text = cleaning.cleaned(name, text)
-        absent = pc.is_in(text, pa.array(["", *self.nulls])) if self.nulls else pc.equal(pc.binary_length(text), 0)
+        absent = pc.is_in(text, pa.array(["", *self.nulls])) if self.nulls else pc.equal(pc.binary_length(text), _ZERO)
         return pc.if_else(absent, None, text) if absent.true_count else text
 
     def _clicked(self, columns: dict[str, pa.Array], faults: Faults) -> Mask:
@@ -330,7 +336,7 @@ class Mapping:
 def _require(name: str, column: pa.Array, keys: tuple[str, ...], faults: Faults) -> None:
     if column.null_count:
         source = "" if keys == (name,) else f" (from {' and '.join(keys)})"
-        faults.add(mask_of(column.is_null()), lambda _: f"{name}{source} is missing or empty")
+        faults.add(mask_of(column.is_null()), f"{name}{source} is missing or empty")
 
 
 def _content(rows: Rows, row: int) -> str:

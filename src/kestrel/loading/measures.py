@@ -25,8 +25,8 @@ from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Invalid
 from kestrel.loading import amounts, cleaning, values
 from kestrel.loading.jsonrows import changed, damaged, mapped
-from kestrel.loading.mapping import Mapping
-from kestrel.loading.members import members_of, values_of
+from kestrel.loading.mapping import FIELDS, Mapping
+from kestrel.loading.members import Members, members_of, unknown_members
 from kestrel.loading.rows import Events, Mask, mask_of, measure_key, shown
 
 _PLAIN_KEY = r'"[!#-\[\]-~](?:[^\\]*[!#-\[\]-~])?"|-?[0-9]+'
@@ -50,11 +50,17 @@ async def with_measured_fields(mapping: Mapping, transport: Transport, patience:
 
 def check_names(events: Events, mapping: Mapping) -> list[str]:
     """`Mapping.check_measured` for JSON that is not yet mapped, where each row has its own names. Returns them all."""
-    members = members_of(events.json)
+    members = _unmapped_members(events, mapping)
     for field in mapping.measured:
         for name in members.names_of(members.named(field, measure_key)) or [""]:
             mapping.check_measured([name])
     return members.names
+
+
+def _unmapped_members(events: Events, mapping: Mapping) -> Members:
+    """At least those whose names resemble a measured field's."""
+    is_like_a_field = not {*map(measure_key, mapping.measured)}.isdisjoint(map(measure_key, FIELDS))
+    return members_of(events.json) if is_like_a_field or not mapping.is_identity else unknown_members(events)
 
 
 def mapped_messages(events: Events, mapping: Mapping, is_unset: Callable[[int, str], bool] | None) -> Events:
@@ -63,15 +69,16 @@ def mapped_messages(events: Events, mapping: Mapping, is_unset: Callable[[int, s
     `is_unset` says whether the message of a line leaves out the key for which its format has put a 0.
     """
     if mapping.measured:
-        mapping.check_measured(mapping.measured.intersection(members_of(events.json).names))
+        mapping.check_measured(mapping.measured.intersection(_unmapped_members(events, mapping).names))
     events, reasons = fitted(mapped(events, mapping), replace(mapping, summed={}, viewed=()), {})
     events = events.without(reasons)
     if is_unset is None or mapping.unset == "zero" or not len(events.lines):
         return events
     for field in mapping.summed.keys() - mapping.constants.keys():
-        key, *_ = mapping.sources.get(field, [mapping.amounts.get(field, field)])
-        is_zero = _match(values_of(events.json, field), r'"?0(\.0)?"?') & _are_summed(events, field, mapping)
-        unset = [row for row in np.flatnonzero(is_zero).tolist() if is_unset(events.lines[row], key)]
+        is_zero = _match(unknown_members(events).values_of(field), r'"?0(\.0)?"?') & _are_summed(events, field, mapping)
+        unset = [
+            row for row in np.flatnonzero(is_zero).tolist() if is_unset(events.lines[row], mapping.columns_of(field)[0])
+        ]
         if unset and not mapping.unset:
             raise Invalid(
                 f"a sum reads {field}, and a message has 0 or no value for it. Protobuf writes those alike unless the "
@@ -86,7 +93,8 @@ def _were_texts(events: Events, field: str, raw: pa.Array) -> Mask:
 
 
 def marks_of(events: Events, field: str) -> set[str]:
-    return amounts.marks_in((raw := values_of(events.json, field)).filter(_were_texts(events, field, raw)))
+    raw = unknown_members(events).values_of(field)
+    return amounts.marks_in(raw.filter(_were_texts(events, field, raw)))
 
 
 def fitted(
@@ -100,12 +108,11 @@ def fitted(
     reasons = damaged(events, mapping) | {index: flaws[int(events.lines[index])] for index in flawed}
     if not ((fields := {*mapping.measured, *mapping.amounts, *mapping.keys}) and len(events.lines)):
         return events, reasons
-    members, changes = members_of(events.json), defaultdict[int, dict[str, str | None]](dict)
+    members, changes = unknown_members(events), defaultdict[int, dict[str, str | None]](dict)
     for field in sorted(fields):
-        rows = members.rows[named := members.named(field, str)]
-        for row in rows[1:][rows[1:] == rows[:-1]].tolist():
+        for row in members.repeating(named := members.named(field, str)):
             reasons.setdefault(row, f"{field} appears twice, and a sum or view reads it; keep one")
-        raw, is_named = members.column(named, take=False), field in (*mapping.amounts, *mapping.keys)
+        raw, is_named = members.column(named), field in (*mapping.amounts, *mapping.keys)
         is_amount = np.ones(len(raw), np.bool_) if field in mapping.amounts else _are_summed(events, field, mapping)
         is_filled = is_named or len(named) or field in (*mapping.columns, *mapping.constants)
         if survey and not is_filled and is_amount.any() and not survey.has(field):
@@ -145,8 +152,8 @@ def _match(raw: pa.Array, pattern: str) -> Mask:
 def _are_summed(events: Events, field: str, mapping: Mapping) -> Mask:
     is_summed = np.zeros(len(events.lines), np.bool_)
     if types := mapping.summed.get(field):
-        columns, valid, _ = events.decoded([name for name in types if name not in BUILT_IN_TYPES])
-        is_summed[valid] = mask_of(pc.is_in(columns.to_arrow(("type",))["type"].combine_chunks(), pa.array(types)))
+        decoded = events.decoded([name for name in types if name not in BUILT_IN_TYPES])
+        is_summed[decoded.indexes] = mask_of(pc.is_in(decoded.text("type"), pa.array(types, pa.string())))
     return is_summed
 
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
+from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
@@ -18,9 +19,10 @@ from kestrel.counting.decode import without_half_pairs
 from kestrel.counting.text import Text
 from kestrel.loading import jsontext
 from kestrel.loading.mapping import AGENT_AS_ONE_WORD, FIELDS, NAMES, Mapping
-from kestrel.loading.rows import Events, Integers, Mask, Rows, column_key, layout_of, mask_of
+from kestrel.loading.rows import Events, Integers, Rows, bytes_of, column_key, layout_of, mask_of
 
 _value = msgspec.json.Decoder(float_hook=Decimal).decode
+_unknown: "WeakKeyDictionary[Events, Members]" = WeakKeyDictionary()
 
 
 def to_rows(events: Events, mapping: Mapping) -> Rows:
@@ -53,7 +55,7 @@ def _agents(members: "Members", own: pa.Array) -> pa.Array:
     """Takes `userAgent` where it is text or a number, and `own` has no value. Elsewhere it stays an unknown field."""
     named = members.named(AGENT_AS_ONE_WORD)
     if len(named):
-        is_plain = mask_of(pc.match_substring_regex(members.column(named, take=False), r'^["\d-]'))
+        is_plain = mask_of(pc.match_substring_regex(members.column(named), r'^["\d-]'))
         named = named[(is_plain & ~mask_of(pc.not_equal(own, "null")))[members.rows[named]]]
     return members.column(named, take=True)
 
@@ -62,18 +64,25 @@ def members_of(lines: pa.Array) -> "Members":
     return Members(_mend_half_pairs(lines)[0], arrays=False)
 
 
-def values_of(lines: pa.Array, name: str) -> pa.Array:
-    """Each line's member of exactly this name, as JSON."""
-    return (members := members_of(lines)).column(members.named(name, str), take=False)
+def unknown_members(events: Events) -> "Members":
+    """Those that are no field of a valid event, which its decoder has set aside, and all those of an invalid one."""
+    if events not in _unknown:
+        decoded = events.decoded()
+        objects = decoded.text("extra").fill_null("{}")
+        if decoded.reasons:
+            objects = pc.replace_with_mask(events.json, np.isin(np.arange(len(events.lines)), decoded.indexes), objects)
+        _unknown[events] = members_of(objects)
+    return _unknown[events]
 
 
-def _has_backslash(text: pa.Array) -> bool:
-    return bool((layout_of(text)[1] == ord("\\")).any())
+def texts_at(events: Events, path: str) -> pa.Array:
+    """One column of `to_rows`, also for the rows that it would reject."""
+    return _Reader().texts(path, _Reader().find(members_of(events.json), {path: path})[path])
 
 
 def _mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
     """Also returns the rows that it changed."""
-    if not _has_backslash(lines):
+    if b"\\" not in bytes_of(lines):
         return lines, []
     suspect = mask_of(pc.match_substring_regex(lines, r"\\u[dD]"))
     whole = pa.array(map(without_half_pairs, lines.filter(suspect).to_pylist()), pa.string())
@@ -100,27 +109,35 @@ class Members:
     def named(self, key: str, simplified: Callable[[str], str] = column_key) -> Integers:
         """The members of this key. Its exact spelling wins. If an object has several, the key is ambiguous there."""
         wanted = simplified(key)
-        is_spelling = np.array([simplified(each) == wanted for each in self.names], np.bool_)
-        members = np.flatnonzero(is_spelling.take(self._codes))
-        if np.count_nonzero(is_spelling) > 1:
-            is_exact, rows = self.are_named(members, key), self.rows[members]
-            members = members[is_exact | ~np.isin(rows, rows[is_exact])]
+        members = self.where(lambda name: simplified(name) == wanted)
+        if sum(simplified(name) == wanted for name in self.names) > 1:
+            exact = self.where(lambda name: name == key)
+            members = np.union1d(exact, members[~np.isin(self.rows[members], self.rows[exact])])
         return members
 
-    def are_named(self, members: Integers, name: str) -> Mask:
-        """Exactly so."""
-        is_named: Mask = np.array([each == name for each in self.names], np.bool_)[self._codes[members]]
-        return is_named
+    def where(self, has_name: Callable[[str], object]) -> Integers:
+        is_wanted = np.array([*map(has_name, self.names)], np.bool_)
+        return np.flatnonzero(is_wanted.take(self._codes) if is_wanted.any() else is_wanted)
+
+    def repeating(self, members: Integers) -> list[int]:
+        """The objects that have several of these."""
+        rows = self.rows[members]
+        return [*map(int, rows[1:][rows[1:] == rows[:-1]])]
 
     def names_of(self, members: Integers) -> list[str]:
         return [self.names[code] for code in np.unique(self._codes[members]).tolist()]
 
-    def column(self, members: Integers, take: bool) -> pa.Array:
+    def column(self, members: Integers, take: bool = False) -> pa.Array:
         """Their values as JSON, with null for each other object. `rest` leaves out those that were taken."""
         places = np.full(self._size, -1, np.int32)
         places[self.rows[members]] = members
-        self._is_taken[members] |= take
+        if take:
+            self._is_taken[members] = True
         return self._values.take(places).to_arrow()
+
+    def values_of(self, name: str) -> pa.Array:
+        """Each object's member of exactly this name, as JSON."""
+        return self.column(self.named(name, str))
 
     def rest(self, mapping: Mapping) -> pa.Array:
         """`Rows.rest`."""
@@ -165,15 +182,14 @@ class _Reader:
         return found
 
     def _column(self, members: Members, key: str, take: bool) -> pa.Array:
-        rows = members.rows[named := members.named(key)]
-        for row in rows[1:][rows[1:] == rows[:-1]].tolist():
+        for row in members.repeating(named := members.named(key)):
             self.reasons.setdefault(row, f"{key} appears twice; send it once")
         return members.column(named, take)
 
     def texts(self, key: str, raw: pa.Array) -> pa.Array:
         """Strings without escapes and whole numbers need no parser. Of the others, equal ones are parsed once."""
         is_plain = ~mask_of(pc.invert(pc.or_(pc.starts_with(raw, '"'), pc.ascii_is_decimal(raw))))
-        if _has_backslash(raw):
+        if b"\\" in bytes_of(raw):
             is_plain &= ~mask_of(pc.match_substring(raw, "\\"))
         text = pc.ascii_trim(raw, '"')
         if is_plain.all():

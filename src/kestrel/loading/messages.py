@@ -32,18 +32,21 @@ def to_events(
     is_unset: Callable[[int, str], bool] | None = None,
 ) -> Events:
     """Each event's line is the index of its message. For making ids, `names` holds a unique one for each message."""
-    data, lines = b"\n".join([*values, b""]), np.arange(len(values))
-    if data.count(b"\n") != len(values) or not all(value[:1] == b"{" for value in values):
+    json, lines = _as_lines(values), np.arange(len(values))
+    if len(json) != len(values) or pc.starts_with(json, "{").false_count:
         texts = [_texts(value) for value in values]
-        lines = lines.repeat([*map(len, texts)])
-        data = b"\n".join([*(text for each in texts for text in each), b""])
-    # A bad byte becomes half of a surrogate pair. As in the API, that is U+FFFD, but is rejected in an id or name.
-    readable = data if data.isascii() else data.decode(errors="surrogateescape").encode(errors="backslashreplace")
-    events = taken_apart(Events(lines, lines_of(readable)))
+        json, lines = _as_lines(text for each in texts for text in each), lines.repeat([*map(len, texts)])
+    events = taken_apart(Events(lines, json))
     if mapping.make_ids:
         places = pa.array(np.arange(len(events.lines)) - events.lines.searchsorted(events.lines)).cast(pa.string())
         events.ids = pc.binary_join_element_wise(pa.array(names, pa.string()).take(events.lines), places, "-")
     return mapped_messages(events, mapping, is_unset) if len(lines) else events
+
+
+def _as_lines(texts: Iterable[bytes]) -> pa.Array:
+    """A bad byte becomes half of a surrogate pair. As in the API, that is U+FFFD, but is rejected in an id or name."""
+    data = b"\n".join([*texts, b""])
+    return lines_of(data if data.isascii() else data.decode(errors="surrogateescape").encode(errors="backslashreplace"))
 
 
 def texts_in(values: Iterable[bytes]) -> Iterator[str]:

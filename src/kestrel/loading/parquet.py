@@ -3,6 +3,7 @@
 import mmap
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import BinaryIO
 
 import numpy as np
@@ -13,9 +14,10 @@ import pyarrow.parquet as pq
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import values
+from kestrel.loading.jsontext import is_fraction
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.paths import in_column
-from kestrel.loading.rows import Rows, column_key, mask_of
+from kestrel.loading.rows import Faults, Rows, column_key, mask_of
 
 ROWS_IN_BATCH = 16_384
 
@@ -23,6 +25,7 @@ ROWS_IN_BATCH = 16_384
 class Parquet:
     def __init__(self, file: BinaryIO, replace_bad_bytes: bool) -> None:
         self._file = pq.ParquetFile(file, buffer_size=MIB, pre_buffer=False, page_checksum_verification=True)
+        self._batches = partial(self._file.iter_batches, ROWS_IN_BATCH, use_threads=False)
         self._rows_read, self._replace_bad_bytes = 0, replace_bad_bytes
         groups = map(self._file.metadata.row_group, range(self._file.num_row_groups))
         listed = sum(group.column(at).total_compressed_size for group in groups for at in range(group.num_columns))
@@ -47,24 +50,21 @@ class Parquet:
         if mapping.drop_unmapped and not mapping.make_ids:
             wanted = mapping.read_keys | mapping.renamed.keys()
             names = [name for name in names if column_key(name) in wanted or name in paths.values()]
-        for batch in self._batches(names):
+        for batch in self._batches(columns=names):
             lines = np.arange(batch.num_rows, dtype=np.int64) + self._rows_read + 1
             columns = dict(zip(batch.schema.names, batch.columns, strict=True))
             columns |= {path: in_column(columns[root], path.split(".")[1:]) for path, root in paths.items()}
             columns = {name: self._checked(name, values.plain(column)) for name, column in columns.items()}
             self._rows_read += batch.num_rows
-            flaws = {int(lines[row]): reason for row, reason in _unreadable_measures(columns, mapping).items()}
-            numbers = (column_key(name) for name, column in columns.items() if values.is_number(column.type))
+            flaws = _unreadable_measures(columns, mapping).by(lines)
+            numbers = (column_key(name) for name in columns if is_fraction(values.item_type(columns[name].type)))
             yield Rows(lines, columns, paths=paths, flaws=flaws, numeric=dict.fromkeys(numbers, lines > 0))
-
-    def _batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
-        yield from self._file.iter_batches(ROWS_IN_BATCH, columns=names, use_threads=False)
 
     def _check_path(self, path: str, root: str) -> None:
         """A type names neither a map's keys nor a list's length, so this reads on until a row has the path."""
         steps = path.split(".")[1:]
         with suppress(LookupError):
-            columns = (in_column(batch.column(root), steps) for batch in self._batches([root]))
+            columns = (in_column(batch.column(root), steps) for batch in self._batches(columns=[root]))
             if not self._file.metadata.num_rows or any(column.null_count < len(column) for column in columns):
                 return
         raise Invalid(f"no row has {path}; {root} is a {self._file.schema_arrow.field(root).type}")
@@ -80,26 +80,21 @@ class Parquet:
         return column
 
 
-def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> dict[int, str]:
+def _unreadable_measures(columns: dict[str, pa.Array], mapping: Mapping) -> Faults:
     """Text in another encoding would reach its view as Base64, a rounded number as another key, infinity as none."""
 
     def behind(fields: Iterable[str]) -> set[str]:
-        own = {name: (key,) for key, name in mapping.renamed.items()} | mapping.sources
-        keys = {key for field in fields if field not in FIELDS for key in own.get(field, (column_key(field),))}
+        keys = {column_key(name) for field in fields if field not in FIELDS for name in mapping.columns_of(field)}
         return {name for name in columns if column_key(name) in keys}
 
-    summed, reasons = behind([*mapping.summed, *mapping.amounts]), dict[int, str]()
+    summed, faults = behind([*mapping.summed, *mapping.amounts]), Faults()
     viewed = set() if mapping.verbatim else behind([*mapping.viewed, *mapping.keys])
-    for name, column in columns.items():
+    for name, column in reversed(columns.items()):
         if name in viewed and pa.types.is_binary(column.type):
             reason = f"{name} is not UTF-8 text, and a view reads it; mend it, or pass --verbatim for Base64"
-            is_changed = mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column))
-            reasons |= dict.fromkeys(np.flatnonzero(is_changed).tolist(), reason)
+            faults.add(mask_of(pc.not_equal(values.as_kept(column).cast(pa.binary()), column)), reason)
         elif name in viewed and pa.types.is_floating(column.type):
-            sizes = abs(column.cast(pa.float64()).to_numpy(zero_copy_only=False))
-            rounded = np.flatnonzero(sizes >= values.exact_limit(column.type)).tolist()
-            reasons |= dict.fromkeys(rounded, f"{name} {values.INEXACT}")
+            faults.add(values.are_rounded(column), f"{name} {values.INEXACT}")
         elif name in summed and pa.types.is_floating(column.type):
-            infinite = np.flatnonzero(mask_of(pc.is_inf(column))).tolist()
-            reasons |= dict.fromkeys(infinite, f"{name} is infinite, which no sum takes; mend it")
-    return reasons
+            faults.add(mask_of(pc.is_inf(column)), f"{name} is infinite, which no sum takes; mend it")
+    return faults

@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from collections.abc import Callable, Iterable, MutableMapping, MutableSequence
 from functools import cache
+from itertools import chain, groupby
 from operator import attrgetter, methodcaller
 from pathlib import Path, PurePosixPath
 from typing import Any
@@ -115,7 +116,8 @@ def _restore_maps(kinds: Iterable[DescriptorProto]) -> None:
 
 
 def read(parse: Parse, messages: Iterable[bytes]) -> list[object]:
-    return [_converter(message.DESCRIPTOR)(message) for message in map(parse, messages)]
+    runs = groupby(map(parse, messages), attrgetter("DESCRIPTOR"))
+    return [*chain.from_iterable(map(_converter(kind), run) for kind, run in runs)]
 
 
 def on_the_wire(value: Any) -> object:

@@ -45,7 +45,7 @@ from kestrel.loading.messages import texts_in, to_events
 from kestrel.loading.offsets import UNREADABLE_MESSAGES, Offsets
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Events, Integers, Reject
+from kestrel.loading.rows import Events, Integers, Reject, bytes_of
 from kestrel.loading.wanted import SEARCHED_MESSAGES, Gate
 
 PILED_BYTES = 64 * MIB
@@ -302,9 +302,7 @@ class Relay:
             return Invalid(f"{error}. Earlier messages are not committed either: {first}")
         return error
 
-    def _convert(
-        self, stretches: list[tuple[Partition, Stretch]]
-    ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
+    def _convert(self, stretches: list[tuple[Partition, Stretch]]) -> tuple[list[_Piece], list[tuple[_Origin, str]]]:
         """All partitions in one call, since a call costs as much as some hundred messages."""
         messages = [message for _, stretch in stretches for message in stretch.messages]
         values = [value for _, stretch in stretches for value in stretch.values]
@@ -316,24 +314,24 @@ class Relay:
         starts = events.lines.searchsorted(edges)
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
-            batches = [*own.batches(BODY_BYTES)] or [own]
+            batches = [*own.batches(BODY_BYTES)] or [slice(0)]
             spans.append(span := _Span(key, stretch.generation, stretch.following, len(stretch.messages)))
             span.has_valid, span.has_invalid = np.zeros((2, span.messages), np.bool_)
-            pieces += [_Piece(span, bytes(each.ndjson), stretch, each.lines) for each in batches]
+            pieces += [_Piece(span, bytes_of(own.json[each]), stretch, own.lines[each]) for each in batches]
             pieces[-1].ends_stretch = True
-            pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
+            pieces[-1].memory = own.json.nbytes + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
             found += [Reject(first + index, reason, "") for index, reason in stretch.flaws.items()]
-        offsets = np.array([message.offset() for message in messages], np.int64)[events.lines]
-        for span, keyed in zip(spans, self._collisions.keyed(events, offsets, starts), strict=True):
+        offsets = np.array([message.offset() for message in messages], np.int64)
+        for span, keyed in zip(spans, self._collisions.keyed(events, offsets[events.lines], starts), strict=True):
             span.keyed = keyed
         owners = np.searchsorted(edges, [reject.line for reject in found], "right") - 1
         rejects = []
         for owner, reject in zip(owners.tolist(), found, strict=True):
             spans[owner].has_invalid[reject.line - edges[owner]] = True
-            rejects.append((spans[owner].partition, messages[reject.line], reject.reason))
+            rejects.append((_Origin(spans[owner], int(offsets[reject.line]), messages[reject.line]), reject.reason))
         return pieces, rejects
 
-    def _pile(self, pieces: list[_Piece], rejects: list[tuple[Partition, Message, str]]) -> None:
+    def _pile(self, pieces: list[_Piece], rejects: list[tuple[_Origin, str]]) -> None:
         for each in rejects:
             self._reject(*each)
         for piece in pieces:
@@ -411,12 +409,7 @@ class Relay:
                 if not parcel.answered:
                     await self._transport.pause(parcel.obstacle, backoff, parcel.retry_after)
         for rejection in parcel.delivery.rejected:
-            span, offset, message = origin_of(rejection.index or 0)
-            if message is None:
-                content = rejection.event.decode(errors="backslashreplace")
-                self._add_reject(span.partition, Reject(offset, rejection.reason, content))
-            else:
-                self._reject(span.partition, message, rejection.reason)
+            self._reject(origin_of(rejection.index or 0), rejection.reason, rejection.event)
         self._deferring.add([each.event for each in parcel.delivery.rejected if each.temporary])
         if seen := read_marks(parcel.marks):
             self._witness.note(seen, sent_at)
@@ -471,14 +464,13 @@ class Relay:
             if offsets := self._offsets_of(span):
                 offsets.durable = span.following
 
-    def _reject(self, partition: Partition, message: Message, reason: str) -> None:
+    def _reject(self, origin: _Origin, reason: str, event: bytes = b"") -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
-        is_repeat, self._last_rejected = message is self._last_rejected, message
-        content = "" if is_repeat else self._formats.content(message.value() or b"")
-        self._add_reject(partition, Reject(message.offset() or 0, reason, content))
-
-    def _add_reject(self, partition: Partition, reject: Reject) -> None:
-        self._rejects.add(str(partition), [reject])
+        content = event.decode(errors="backslashreplace")
+        if (message := origin.message) is not None:
+            is_repeat, self._last_rejected = message is self._last_rejected, message
+            content = "" if is_repeat else self._formats.content(message.value() or b"")
+        self._rejects.add(str(origin.span.partition), [Reject(origin.offset, reason, content)])
         self.totals.rejected += 1
 
     async def _keep_committing(self) -> None:
@@ -510,7 +502,7 @@ class Relay:
 
     async def _take_earlier_marks(self) -> None:
         if new := {key: each for key, each in self._current().items() if not each.has_earlier_spans}:
-            for key, metadata in (await self._topic.metadata(new) or {}).items():
+            for key, metadata in (await self._topic.metadata(new)).items():
                 new[key].take_earlier(metadata)
                 self.gate.take_earlier(metadata)
                 self._witness.ask_soon()

@@ -38,7 +38,7 @@ class RowIds:
         if isinstance(batch, Rows):
             header = [column_key(name) for name in batch.columns if name not in batch.paths]
             self.headers += [header] * (self.headers[-1:] != [header])
-        contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
+        contents = _contents(batch)
         self.first_row = self.first_row or first_row(batch)
         self.seed = self.seed or self.first_row
         keys = hash_keys(Text.from_arrow(pa.repeat(self.seed.hex(), count)), Text.from_arrow(contents))
@@ -49,12 +49,7 @@ class RowIds:
 
 def first_row(batch: Rows | Events) -> bytes:
     """Its digest, if the batch has a row."""
-    if not len(batch.lines):
-        return b""
-    if isinstance(batch, Events):
-        return sha256(_bytes(batch.json[:1])[0].as_py()).digest()
-    first = Rows(batch.lines[:1], {name: column[:1] for name, column in batch.columns.items()}, paths=batch.paths)
-    return sha256(_contents(first)[0].as_py()).digest()
+    return sha256(_contents(batch)[0].as_py()).digest() if len(batch.lines) else b""
 
 
 def numbers_in(ids: pa.Array) -> Integers:
@@ -72,12 +67,14 @@ def unhashed(rows: Rows) -> NDArray[np.uint64] | None:
     return hash_keys(Text.from_arrow(pa.array(rows.lines)), Text.from_arrow(contents))[:, 0]
 
 
-def _contents(rows: Rows) -> pa.Array:
+def _contents(rows: Rows | Events) -> pa.Array:
     """The file's own columns, whatever the flags, in a form that no release of Arrow will spell differently.
 
     Columns of text, integers and times tell the rows of a flat file apart, and such files' ids hash nothing else. All
     columns count if one is nested or has a dotted name.
     """
+    if isinstance(rows, Events):
+        return _bytes(rows.json)
     simple, others = _divided(rows)
     texts = [_bytes(_as_integers(column)) for column in simple]
     if _all_count(others):

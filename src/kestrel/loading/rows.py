@@ -57,6 +57,11 @@ class Rows:
             used.add(name)
         return names
 
+    def column(self, name: str) -> pa.Array | None:
+        """The exact spelling wins."""
+        named = {own: self.columns[key] for key, own in self.names.items() if key in self.columns}
+        return named.get(name, {column_key(key): each for key, each in self.columns.items()}.get(column_key(name)))
+
     @classmethod
     def of_cells(
         cls, lines: ArrayLike, names: Sequence[str], rows: Sequence[Sequence[str | None]], rejects: list[Reject]
@@ -65,7 +70,7 @@ class Rows:
         return cls(np.array(lines, np.int64), {name: pa.array(cells, pa.string()) for name, cells in columns}, rejects)
 
 
-@dataclass
+@dataclass(eq=False)
 class Events:
     lines: Integers
     json: pa.Array
@@ -78,7 +83,7 @@ class Events:
     _decoded: Decoded | None = field(default=None, init=False)
     """Without added types."""
 
-    def decoded(self, added_types: Sequence[str] = ()) -> Decoded:
+    def decoded(self, added_types: Sequence[str] | None = ()) -> Decoded:
         offsets, text = layout_of(self.json)
         self._decoded = self._decoded or decode(text.data, offsets)
         return decode(text.data, offsets, added_types) if added_types and self._decoded.reasons else self._decoded
@@ -94,26 +99,12 @@ class Events:
         numeric = {name: rows[keep] for name, rows in self.numeric.items()}
         return Events(self.lines[keep], self.json.filter(keep), rejects, numeric=numeric)
 
-    def split_at(self, line: int) -> tuple["Events", "Events"]:
-        """The events before that line, and the others with their rejects."""
-        at, rejects = self.lines.searchsorted(line), [reject for reject in self.rejects if reject.line >= line]
-        later = Events(self.lines[at:], self.json[at:], rejects) if at or rejects != self.rejects else self
-        return Events(self.lines[:at], self.json[:at]), later
-
-    def batches(self, size: int) -> Iterator["Events"]:
+    def batches(self, size: int, start: int = 0) -> Iterator[slice]:
         """Runs of at most `size` bytes, or of one event."""
         offsets, _ = layout_of(self.json)
-        start = 0
         while start < len(self.lines):
             end = max(start + 1, int(np.searchsorted(offsets, offsets[start] + size, side="right")) - 1)
-            end = min(end, start + EVENTS_IN_BODY)
-            yield self if end - start == len(self.lines) else Events(self.lines[start:end], self.json[start:end])
-            start = end
-
-    @property
-    def ndjson(self) -> memoryview:
-        offsets, data = layout_of(self.json)
-        return data[offsets[0] : offsets[-1]].data
+            yield slice(start, start := min(end, start + EVENTS_IN_BODY))
 
 
 class Faults:
@@ -122,10 +113,14 @@ class Faults:
     def __init__(self) -> None:
         self.reasons: dict[int, str] = {}
 
-    def add(self, rows: Mask, reason: Callable[[int], str]) -> None:
+    def add(self, rows: Mask, reason: str | Callable[[int], str]) -> None:
         for index in np.flatnonzero(rows).tolist():
             if index not in self.reasons:
-                self.reasons[index] = reason(index)
+                self.reasons[index] = reason if isinstance(reason, str) else reason(index)
+
+    def by(self, numbers: Integers) -> dict[int, str]:
+        """The reasons, with these numbers in place of the rows' indexes."""
+        return {int(numbers[row]): reason for row, reason in self.reasons.items()}
 
 
 def layout_of(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
@@ -136,6 +131,12 @@ def layout_of(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
     return np.frombuffer(offsets, np.int32, len(text) + 1, text.offset * 4), np.frombuffer(data or b"", np.uint8)
 
 
+def bytes_of(text: pa.Array) -> bytes:
+    """Its values without anything between them. Searching those for a byte is far quicker than searching each value."""
+    offsets, data = layout_of(text)
+    return data[offsets[0] : offsets[-1]].tobytes()
+
+
 def lines_of(text: bytes) -> pa.Array:
     """The lines of UTF-8 text, each with its line end, without copying."""
     offsets = np.append(0, np.flatnonzero(np.frombuffer(text, np.uint8) == ord("\n")) + 1).astype(np.int32)
@@ -144,7 +145,7 @@ def lines_of(text: bytes) -> pa.Array:
 
 def mask_of(flags: pa.Array) -> Mask:
     """Null counts as false."""
-    mask: Mask = flags.fill_null(False).to_numpy(zero_copy_only=False)
+    mask: Mask = (flags.fill_null(False) if flags.null_count else flags).to_numpy(zero_copy_only=False)
     return mask
 
 

@@ -13,38 +13,40 @@ import tempfile
 import threading
 import zipfile
 import zlib
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from dataclasses import dataclass, field, replace
-from functools import cached_property, partial
-from itertools import islice
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import cleaning, w3c
+from kestrel.loading.amounts import marks_in
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import mapped
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.measures import Survey, check_names, fitted, marks_of
+from kestrel.loading.members import texts_at
 from kestrel.loading.parquet import Parquet
-from kestrel.loading.rowids import RowIds, first_row, unhashed
-from kestrel.loading.rows import Events, Rows
+from kestrel.loading.rowids import RowIds, first_row
+from kestrel.loading.rows import Events, Faults, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.loading.wanted import with_needed_keys
 from kestrel.loading.writers import is_being_written
 from kestrel.settings import MINUTE_MS
+
+T = TypeVar("T")
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
 _IF_WHOLE = "if it is whole, add a line end and run this again"
@@ -59,6 +61,8 @@ _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x04\x22\x4d\x18": lambda file: pa.CompressedInputStream(file, "lz4"),
     b"PK\x03\x04": lambda file: _only_member(zipfile.ZipFile(file)),
 }
+_CONVERTERS = ThreadPoolExecutor(2, "kestrel-convert")
+"""More threads would mostly hand each other the interpreter's lock, which costs CPU."""
 _UNREADABLE = (OSError, EOFError, UnicodeError, zlib.error, lzma.LZMAError, zipfile.BadZipFile, pa.ArrowException)
 
 
@@ -73,25 +77,58 @@ class Layout:
     """Whether a compressed file is read to its end, where its checksum is, before any row is used."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class FilePart:
     """Some lines of a file. Converting them is the slow half, and may run on any thread."""
 
+    source: "Source"
+    batch: Rows | Events
     last_line: int
-    convert: Callable[[], Events]
-    unhashed: NDArray[np.uint64] | None = None
-    """See `rowids.unhashed`."""
-    flaws: dict[int, str] = field(default_factory=dict)
-    """As in `Rows`."""
-    convert_for_digest: Callable[[], Events] | None = None
-    """Under `Mapping.for_digest`, if that may give other events."""
-    is_first: bool = False
-    survey: Survey | None = None
+    is_first: bool
+    unended: str
+    """The reason to reject its last line, if that has no line end."""
+    _converted: Events | None = None
 
-    def events(self, mapping: Mapping) -> Events:
+    @property
+    def flaws(self) -> dict[int, str]:
+        return self.batch.flaws if isinstance(self.batch, Rows) else {}
+
+    def convert(self) -> Events:
+        if self._converted is None:
+            if isinstance(self.batch, Events) and self.source.mapping.measured and len(self.batch.lines):
+                self.source.names.update(check_names(self.batch, self.source.mapping))
+            self._converted = self.under(self.source.mapping)
+        return self._converted
+
+    def under(self, mapping: Mapping) -> Events:
+        events = mapped(self.batch, mapping)
+        unended = np.flatnonzero(events.lines == self.last_line).tolist() if self.unended else []
+        return events.without(dict.fromkeys(unended, self.unended))
+
+    def events(self) -> Events:
         """As they are sent."""
-        events, reasons = fitted(self.convert(), mapping, self.flaws, self.survey)
+        events, reasons = fitted(self.convert(), self.source.mapping, self.flaws, self.source.survey)
         return events.without(reasons)
+
+    def cells(self, field: str) -> pa.Array | None:
+        """A field's text in all rows, valid or not, which is much quicker to get. None unless columns hold it."""
+        batch, mapping = self.batch, self.source.mapping
+        if isinstance(batch, Rows):
+            columns = [batch.column(name) for name in mapping.columns_of(field)]
+        else:
+            columns = [texts_at(batch, name) for name in mapping.columns_of(field)]
+        if field in mapping.constants or any(each is None for each in columns):
+            return None
+        return mapping.read_field(field, columns, [], Faults())
+
+    def check_start(self) -> None:
+        """Raises if no row at the start of the file can be read.
+
+        That means wrong options rather than bad rows, and one message serves better than a million rejects.
+        """
+        rejects = self.convert().rejects if self.is_first and not len(self.convert().lines) else []
+        if rejects and not any(cleaning.ADVICE in each.reason for each in rejects):
+            raise Invalid(f"{self.source.name}, line {rejects[0].line:,}: {rejects[0].reason}")
 
 
 class Source:
@@ -121,41 +158,46 @@ class Source:
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
         self._marks: dict[str, set[str]] = {}
         self._searching = threading.Lock()
-        self._names = set[str]()
+        self.names = set[str]()
         """Of the columns or keys that have been read."""
+        self.survey = Survey(self._marks_of, self._has)
+        self._least: list[tuple[Any, ...]] | None = None
 
-    def _read_again(self, mapping: Mapping) -> Iterator[Events]:
+    def _read_again(self, mapping: Mapping) -> Iterable[FilePart]:
         """Nothing, for a pipe."""
         again = Source(self.name, replace(self._layout, checks_first=False), mapping)
-        again.was_taken, again._names = self.was_taken, self._names
-        with ThreadPoolExecutor() as pool, closing(again.parts()) as parts:
-            while self.size is not None and (some := [*islice(parts, 4)]):
-                yield from pool.map(lambda part: part.convert(), some)
+        again.was_taken, again.names = self.was_taken, self.names
+        return () if self.size is None else again.parts()
 
     def _marks_of(self, field: str) -> set[str]:
         with self._searching:
             if field not in self._marks:
-                self._marks[field] = set().union(*(marks_of(each, field) for each in self._read_again(self.mapping)))
+                marks = set[str]()
+                for part in self._read_again(self.mapping):
+                    if (cells := part.cells(field)) is None or marks_in(cells) - marks:
+                        marks |= marks_of(part.convert(), field)
+                self._marks[field] = marks
             return self._marks[field]
 
     def _has(self, field: str) -> bool:
         """JSON has no header, so its first row with the field may come later."""
-        ahead = self._read_again(self.mapping) if self.mapping.reads == "json" else ()
-        return field in self._names or any(field in self._names for _ in ahead)
+        ahead = map(FilePart.convert, self._read_again(self.mapping)) if self.mapping.reads == "json" else ()
+        return field in self.names or any(field in self.names for _ in ahead)
 
-    @cached_property
-    def least_row(self) -> tuple[Any, ...] | None:
-        """The id, advertiser, type, campaign and written minute of the row with the least id.
+    def least_row(self, latest: FilePart) -> tuple[Any, ...] | None:
+        """The id, advertiser, type, campaign and written minute of the row with the least id, or in a pipe so far.
 
         Sorting the file, saving it again and reading it in another zone all leave these as they are.
         """
         mapping = replace(self.mapping, time=self.mapping.time.as_written(), drop_unmapped=True, summed={}, viewed=())
-        rows = []
-        for events in self._read_again(mapping):
-            table = events.decoded(mapping.added_types or ()).columns.to_arrow(_LEAST_BY)
-            own = table.filter(pc.equal(table["id"], pc.min(table["id"]))).to_pylist()
-            rows += [tuple((row | {"time": row["time"] // MINUTE_MS}).values()) for row in own]
-            rows = sorted(rows)[:1]
+        parts = [latest] if self.size is None else self._read_again(mapping) if self._least is None else ()
+        rows = self._least or []
+        for part in parts:
+            if not rows or (ids := part.cells("id")) is None or (pc.min(ids).as_py() or "") <= rows[0][0]:
+                table = part.under(mapping).decoded(mapping.added_types).columns.to_arrow(_LEAST_BY)
+                own = table.filter(pc.equal(table["id"], pc.min(table["id"]))).to_pylist()
+                rows = sorted(rows + [tuple((row | {"time": row["time"] // MINUTE_MS}).values()) for row in own])[:1]
+        self._least = rows
         return min(rows, default=None)
 
     def first_advertiser(self) -> str:
@@ -163,71 +205,45 @@ class Source:
         columns = {name: each for name, each in self.mapping.columns.items() if name != "time"}
         constants = self.mapping.constants | {"time": "2027-01-01T00:00:00Z"}
         mapping = replace(self.mapping, columns=columns, constants=constants, time=TimeFormat())
-        batch = self._first_batch
-        assert batch is not None
-        events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
-        return str(*events.decoded(mapping.added_types or ()).columns.text("advertiser").to_arrow()[:1])
+        assert self._first_batch is not None
+        return str(*mapped(self._first_batch, mapping).decoded(mapping.added_types).text("advertiser")[:1])
 
-    def _open(self) -> io.BufferedReader:
-        is_stdin = self.name == "-"
-        return io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin))
-
-    def parts(self) -> Generator[FilePart]:
-        self.row_ids = RowIds(self.mapping.id_salt, self.id_seed)
-        row_ids = self.row_ids if self.mapping.make_ids else None
-        column, is_first = LastColumn(self.mapping), True
-        with self._open() as file, ExitStack() as stack:
+    def parts(self) -> Iterator[FilePart]:
+        self.row_ids, self.is_empty = RowIds(self.mapping.id_salt, self.id_seed), True
+        column, is_stdin = LastColumn(self.mapping), self.name == "-"
+        raw = Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin)
+        with io.BufferedReader(raw) as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
                     if self.size is not None:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
-                    self._names.update(batch.names.values() if isinstance(batch, Rows) else ())
+                    self.names.update(batch.names.values() if isinstance(batch, Rows) else ())
                     if isinstance(batch, Rows) and self._text and batch.columns:
                         self.mapping.check_measured(batch.names.values())
                     if not self.first_row:
                         self.first_row, self._first_batch = first_row(batch), batch
-                    if row_ids:
-                        batch.ids = row_ids.next(batch)
-                    doubt = self._doubt(batch, column)
-                    lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
-                    if lines:
-                        self.is_empty = False
-                        yield self._part(max(lines), batch, doubt, is_first)
-                        is_first = False
+                    if self.mapping.make_ids:
+                        batch.ids = self.row_ids.next(batch)
+                    if lines := [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]:
+                        is_first, self.is_empty = self.is_empty, False
+                        yield FilePart(self, batch, max(lines), is_first, self._why_unended(batch, column))
             except Invalid as error:
                 raise Invalid(f"{self.name}: {error}") from error
             except _UNREADABLE as error:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
             self.bytes_read = self.size or 0
 
-    def _part(self, last_line: int, batch: Rows | Events, doubt: str, is_first: bool) -> FilePart:
-        convert = partial(self._convert, batch, doubt)
-        others = unhashed(batch) if self.mapping.make_ids and isinstance(batch, Rows) else None
-        flaws = batch.flaws if isinstance(batch, Rows) else {}
-        is_plain_table = isinstance(batch, Rows) and self._text and self.mapping.is_own_digest(batch.names)
-        for_digest = None if is_plain_table else partial(convert, for_digest=True)
-        return FilePart(last_line, convert, others, flaws, for_digest, is_first, Survey(self._marks_of, self._has))
-
-    def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
-        if not (isinstance(batch, Rows) and self._text):
+    def _why_unended(self, batch: Rows | Events, column: LastColumn) -> str:
+        if not (isinstance(batch, Rows) and self._text and len(batch.lines)):
             return ""
         column.add(batch)
-        return column.doubt() if batch.lines[-1:].tolist() == [self._text.unended_line] else ""
-
-    def _convert(self, batch: Rows | Events, doubt: str, for_digest: bool = False) -> Events:
-        mapping = replace(self.mapping, for_digest=for_digest)
-        if isinstance(batch, Events) and mapping.measured and len(batch.lines) and not for_digest:
-            self._names.update(check_names(batch, mapping))
-        events = mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, mapping)
-        if isinstance(batch, Rows) and self._text and self._text.unended_line:
-            unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
-            if batch.ids is not None:
-                events = events.without(dict.fromkeys(unended, _UNENDED))
-            elif unended and self.size is not None and is_being_written(self.name, self.size):
-                events = events.without(dict.fromkeys(unended, _GROWING))
-            elif doubt:
-                events = events.without(dict.fromkeys(unended, f"has no line end, and {doubt}; {_IF_WHOLE}"))
-        return events
+        if batch.lines[-1] != self._text.unended_line:
+            return ""
+        if batch.ids is not None:
+            return _UNENDED
+        if self.size is not None and is_being_written(self.name, self.size):
+            return _GROWING
+        return (doubt := column.doubt()) and f"has no line end, and {doubt}; {_IF_WHOLE}"
 
     def _batches(self, file: Any, stack: ExitStack) -> Iterator[Rows] | Iterator[Events]:
         layout, stream = self._layout, file
@@ -282,44 +298,28 @@ class Source:
         return "ndjson" if says_lines else "csv"
 
 
-def usable_parts(source: Source, from_line: int = 1) -> Iterator[FilePart]:
-    """The parts that reach that line."""
-    with closing(source.parts()) as parts:
-        for part in parts:
-            if part.last_line >= from_line:
-                check_start(source, part)
-                yield part
+async def converting(function: Callable[..., T], *arguments: Any) -> T:
+    return await asyncio.wrap_future(_CONVERTERS.submit(function, *arguments))
 
 
-def check_start(source: Source, part: FilePart) -> None:
-    """Raises if no row at the start of the file can be read.
+async def read_parts(source: Source) -> AsyncIterator[FilePart]:
+    """Reads on threads that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
 
-    That means wrong options rather than bad rows, and one message serves better than a million rejects.
-    """
-    if part.is_first:
-        first = part.convert()
-        if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
-            reject = first.rejects[0]
-            raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
-
-
-async def read_next(parts: Iterator[FilePart]) -> FilePart | None:
-    """Reads on a thread that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
-    future: Future[FilePart | None] = Future()
-    future.set_running_or_notify_cancel()
-
-    def read() -> None:
+    def read(future: Future[FilePart | None]) -> None:
         try:
             future.set_result(next(parts, None))
         except Exception as error:
             future.set_exception(error)
 
-    thread = threading.Thread(target=read, name="kestrel-read", daemon=True)
-    thread.start()
-    try:
-        return await asyncio.wrap_future(future)
-    finally:
-        thread.join(timeout=1)
+    parts = source.parts()
+    while (future := Future[FilePart | None]()).set_running_or_notify_cancel():
+        (thread := threading.Thread(target=read, args=[future], name="kestrel-read", daemon=True)).start()
+        try:
+            if not (part := await asyncio.wrap_future(future)):
+                return
+        finally:
+            thread.join(timeout=1)
+        yield part
 
 
 def _copy_of(stream: Any, stack: ExitStack) -> Any:

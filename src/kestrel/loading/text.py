@@ -4,6 +4,7 @@ import codecs
 import io
 import select
 import time
+from collections.abc import Iterator
 
 from kestrel.errors import Invalid
 from kestrel.limits import KIB, MIB
@@ -62,6 +63,11 @@ class Text:
             pieces.append(more)
         pieces[-1], line_end, self._returned = pieces[-1].rpartition("\n")
         return "".join([*pieces, line_end])
+
+    def pieces(self) -> Iterator[tuple[int, str]]:
+        """The rest of the file in whole lines, each piece after the number of its first."""
+        while (found := (self.line, self.read_lines()))[1]:
+            yield found
 
     def head(self, whole: bool = False) -> str:
         """The start of the file, which will be read again. Unless `whole`, a slow pipe gives just its first line."""

@@ -62,6 +62,8 @@ class TimeFormat:
     def __init__(self, pattern: str | None = None, zone: str | None = None, shift_ms: int = 0) -> None:
         self.is_default = pattern is None and zone is None and not shift_ms
         self.moves_times = zone is not None or bool(shift_ms)
+        self.order = "/".join(found) if len(found := re.findall("%[dm]", pattern or "")) == 2 else ""
+        """Of the day and month, if the pattern has both as numbers."""
         self._pattern = pattern
         self._zone = None if zone is None else _zone_or_offset(zone)
         self._shift_ms = shift_ms

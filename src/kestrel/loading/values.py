@@ -19,7 +19,7 @@ from kestrel.errors import Invalid
 from kestrel.limits import NAME_BYTES
 from kestrel.loading import jsontext
 from kestrel.loading.paths import element, is_list
-from kestrel.loading.rows import Faults, mask_of, shown
+from kestrel.loading.rows import Faults, Mask, mask_of, shown
 
 INEXACT = "is stored as a floating-point number, which has lost its last digits; export it as text"
 _CONTROL = re.compile(r"[\x00-\x08\x0e-\x1f]")
@@ -44,10 +44,9 @@ def plain(column: pa.Array) -> pa.Array:
     return column
 
 
-def is_number(kind: pa.DataType) -> bool:
-    return (
-        is_number(kind.value_type) if is_list(kind) else bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
-    )
+def item_type(kind: pa.DataType) -> pa.DataType:
+    """A list of one value is read as that value."""
+    return item_type(kind.value_type) if is_list(kind) else kind
 
 
 @lru_cache(4096)
@@ -56,9 +55,10 @@ def as_written(single: float) -> float:
     return float(str(np.float32(single)))
 
 
-def exact_limit(kind: pa.DataType) -> float:
-    """Below this, floats of that type tell all whole numbers apart."""
-    return 2.0 ** (53 if kind == pa.float64() else 24)
+def are_rounded(floats: pa.Array) -> Mask:
+    """Whether they are so large that their type no longer tells all whole numbers apart."""
+    limit = 2.0 ** (53 if floats.type == pa.float64() else 24)
+    return mask_of(pc.greater_equal(pc.abs(floats.cast(pa.float64())), limit))
 
 
 def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
@@ -75,10 +75,9 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
     if pa.types.is_decimal(kind):
         return each(column, without_idle_zeros)
     if pa.types.is_floating(kind):
-        exact_below = exact_limit(kind)
-        numbers = column.cast(pa.float64()).to_numpy(zero_copy_only=False)
-        is_whole = (numbers == np.floor(numbers)) & (abs(numbers) < exact_below)
-        faults.add(abs(numbers) >= exact_below, lambda row: f"{name} {numbers[row]} {INEXACT}")
+        numbers, is_rounded = column.cast(pa.float64()).to_numpy(zero_copy_only=False), are_rounded(column)
+        is_whole = (numbers == np.floor(numbers)) & ~is_rounded
+        faults.add(is_rounded, lambda row: f"{name} {numbers[row]} {INEXACT}")
         whole = pa.array(np.where(is_whole, numbers, 0).astype(np.int64)).cast(pa.string())
         return pc.if_else(is_whole, whole, pa.array(numbers, from_pandas=True).cast(pa.string()))
     if name == "ip" and kind == pa.int32():
@@ -91,7 +90,7 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
 
 def _only_items(name: str, lists: pa.Array, faults: Faults) -> pa.Array:
     several = mask_of(pc.greater(pc.list_value_length(lists), 1))
-    faults.add(several, lambda _: f"{name} comes from a list of several values; name one, as in COLUMN.0")
+    faults.add(several, f"{name} comes from a list of several values; name one, as in COLUMN.0")
     return plain(element(lists, 0))
 
 
@@ -153,6 +152,13 @@ def field_text(name: str, raw: bytes, is_fixed: bool) -> str | None:
     if name in ("advertiser", "campaign"):
         return None
     return raw.hex() if name in ("id", "user") else raw.rstrip(b"\0").decode(errors="replace")
+
+
+def untrimmed_if_binary(column: pa.Array, written: pa.Array, clean: pa.Array) -> pa.Array:
+    """Bytes with a control character are no text, even if they are UTF-8. Trimming would merge neighbouring numbers."""
+    if item_type(column.type) not in (pa.binary(), pa.large_binary(), pa.binary_view()):
+        return clean
+    return pc.if_else(pc.match_substring_regex(written, _CONTROL.pattern), written, clean)
 
 
 def kept_text(raw: bytes, is_fixed: bool) -> str:

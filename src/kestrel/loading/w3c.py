@@ -20,10 +20,7 @@ _BETWEEN_ADDRESSES = re.compile(r"(?:%(?:25)?20|\\x20|\+)?(?:,|%2C)(?:%(?:25)?20
 def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
     """The fields may change within a file, as they do when a server restarts with other settings."""
     names: tuple[str, ...] = ()
-    while True:
-        first, piece = text.line, text.read_lines()
-        if not piece:
-            return
+    for first, piece in text.pieces():
         entries = []
         for number, line in enumerate(piece.split("\n")[:-1], first):
             if line[:8].lower() == "#fields:":
