@@ -47,6 +47,19 @@ The first rule needs one new figure, `Pace.rivals`. Each second, a node takes it
 - With 50 ms, one long stop could decide by itself, against offers from before the stop. One of 12 seeds moved a log so. One look now counts for 0.1 s at most.
 - **Comparing the share of all cores that others use** was not built. A machine with 16 of 32 cores in use would have seemed as crowded as one whose only two are shared with busy loops.
 
+## Spreading by what waits
+
+A partition now gets its share of the nodes when events have queued for its logs, or been refused, for 3 s. It gains at most one log for each node whose machine has idle cores.
+That replaces four weights, the rules for cramped and minor partitions, the patience after a handover, and the need for 60% of the nodes to have room.
+
+| Kept | Why |
+|---|---|
+| The rule for a log that uses over 0.6 cores | It spreads a slow rise before anything waits. |
+| A queue counts only for a log that uses 0.35 cores. | Otherwise a full disk or a slow gateway would look like demand. |
+| The patience for 30 s after a fault | Senders that catch up make a queue too, and a needless spread lasts ten minutes. |
+
+In the tests' model, a queue is spread after 3 s, where a refusing flood took 1 to 2 s. Just after a fault it takes up to 35 s, against 15. **None of this was timed on real nodes.**
+
 ## What it costs
 
 - A machine whose processor is merely slower than the others now leads as much as they do, until a log queues there and is spread. Machines of different speeds were not run.

@@ -1,5 +1,7 @@
 # Spreading by load
 
+0.8.0 replaces the weights for hidden load and the rules for room: see [spreading by what waits](one-decider-for-leaders.md#spreading-by-what-waits).
+
 ## The problem
 
 The first policy went by saved events a second, with a limit of 300,000 for each log. It had four faults.

@@ -1,6 +1,6 @@
 # Bug 1710: a surge whose senders wait out each refusal was not spread
 
-**Open.** It costs time, and no answer was wrong. It was seen in one run.
+**Fixed in 0.8.0, as far as the cause was inferred rightly.** It cost time, and no answer was wrong. It was seen in one run.
 
 ## How it showed
 
@@ -15,11 +15,11 @@ This comes from reading the code. `SurgeLimit` keeps the log's queue short, and 
 
 The run can't prove that. A second cluster shared the machines, and a fault came every 20 s, after which an excess must last 15 times as long.
 
+## Fix
+
+[Any refusals that go on for 3 s now spread a log](../one-decider-for-leaders.md#spreading-by-what-waits) that uses 0.35 cores.
+
 ## Test
 
-`tests/known_bugs/test_1710_patient_surge_is_not_spread.py` gives the coordinator's rule that run's share of refusals, and assumes a leader with half a core. The log is then taken to need 0.54 cores, and is never spread.
-So the rule has that gap. The test does not show that the run fell into it.
-
-## Next step
-
-Repeat it with `--url` and `--surge 450000` on quiet machines without faults, and read the leader's reported cores and refusals.
+`test_a_log_that_keeps_refusing_a_seventh_of_its_events_is_spread` gives the coordinator that run's share of refusals, and assumes a leader with half a core. The old rule took it to need 0.54 cores.
+The run itself was not repeated.

@@ -19,11 +19,14 @@ On 48 machines the largest still needed a second. Those loads remain [more than 
 
 Senders that catch up for less than 30 s [no longer get a partition spread](../spreading-by-default.md), and spreading by load is the default.
 
-## What is still open
+## A full leader on a slower machine
 
 A leader whose host withholds about a fifth of its time can be full, and hold up every request. Its log uses too little CPU time to be spread, and its machine is not slow enough for a move.
 On 24 machines one such leader stayed for a whole run, whose freshness p99 was 0.67 s.
 
+Since 0.8.0, [a standing queue spreads a log](../one-decider-for-leaders.md#spreading-by-what-waits) from 0.35 cores on. That was not run on separate machines. A full leader whose credit is never cut still stays.
+
 ## Test
 
-`tests/control/test_spreading.py` has the sizes. `tests/known_bugs/test_401_full_leader_on_a_slower_machine.py` has the open part.
+`tests/control/test_spreading.py` has the sizes, and `test_a_full_leader_whose_senders_only_wait_gets_its_share_of_the_nodes_after_three_seconds`.
+That replaces an expected failure which gave the rule only a CPU time and a handicap, and so could not show a queue.

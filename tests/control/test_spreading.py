@@ -11,8 +11,9 @@ from kestrel.cluster.layouts import WISHES, Layout
 from kestrel.cluster.reports import NodeReport, PartitionReport
 from kestrel.control.effort import FOLLOWER, LEADER, Efforts, FreeCores, Usage, Work
 from kestrel.control.messages import CheckIn
-from kestrel.control.spreading import FALL_AFTER_S, Demand, Spreader, most_logs, need_of
+from kestrel.control.spreading import Spreader, is_held_up_by_load
 from kestrel.limits import MIB
+from kestrel.load.spreading import FALL_AFTER_S, Demand, most_logs
 from kestrel.log.route import Route
 from kestrel.timeline.stripes import stripe_number
 from tests.control.test_roster import roster_of
@@ -63,32 +64,19 @@ def test_peaks_that_keep_returning_soon_keep_their_logs():
 
 
 def test_a_partition_gets_logs_only_where_nodes_have_room_and_loses_none_with_a_node():
-    assert most_logs(1, 1.0, nodes=3, share_with_room=1) == most_logs(1, 1.0, nodes=12, share_with_room=0.5) == 1
-    assert most_logs(1, 1 / 6, nodes=6, share_with_room=1) == most_logs(1, 0.3, nodes=12, share_with_room=1) == 1
-    assert most_logs(1, 0.5, nodes=48, share_with_room=0.8) == 10
+    assert Story(nodes=3).run(60, 3, 0) == [1, 1] and most_logs(1, 1.0, nodes=12, nodes_with_room=0) == 1
+    assert most_logs(1, 1 / 6, nodes=6, nodes_with_room=6) == most_logs(1, 0.3, nodes=12, nodes_with_room=12) == 1
+    assert most_logs(1, 0.5, nodes=48, nodes_with_room=20) == 10 and most_logs(1, 0.5, 48, nodes_with_room=2) == 3
     assert not changes((60, 5), most=1) and [logs for _, logs in changes((3600, 5), most=6)] == [6]
 
 
-def test_partitions_whose_senders_all_wait_share_the_nodes_in_one_change():
-    """Each leader is full, and nothing is refused, so nothing shows that the load is twice what is saved."""
-    need = need_of(PartitionReport(partition=0, term=1, cores=0.7, bytes_per_s=60 * MIB), leader_has_room=False)
-    for share, wanted in (0.2, 4), (0.12, 3):
-        ((second, logs),) = changes((60, need.cores), most=most_logs(1, share, nodes=48, share_with_room=0.7))
-        assert second <= 2 and logs == wanted
-
-
-def test_a_log_that_refuses_events_gets_nearly_its_whole_share():
-    need = need_of(PartitionReport(partition=0, term=1, cores=0.7, bytes_per_s=60 * MIB), 80 * MIB)
-    assert [logs for _, logs in changes((60, need.cores), most=most_logs(1, 0.5, 48, 0.7))] == [8]
-
-
-def test_a_light_log_is_not_blamed_for_refusals_or_a_full_node():
-    assert need_of(PartitionReport(partition=0, term=1, cores=0.2, bytes_per_s=MIB), 50 * MIB, False).cores == 0.2
+def test_a_light_log_is_not_blamed_for_refusals_or_a_queue():
+    assert not is_held_up_by_load(PartitionReport(partition=0, cores=0.2, has_queue=True), 50 * MIB)
 
 
 def test_a_log_whose_credit_is_cut_for_its_backlog_is_spread_unless_its_steps_are_stuck():
     cut = PartitionReport(partition=0, cores=0.31, bytes_per_s=45 * MIB, unarchived_bytes=800 * MIB)
-    assert need_of(cut, 450 * MIB).cores > 3 and need_of(replace(cut, cores=0.05), 450 * MIB).cores == 0.05
+    assert is_held_up_by_load(cut, 450 * MIB) and not is_held_up_by_load(replace(cut, cores=0.05), 450 * MIB)
 
 
 class Story:
@@ -99,9 +87,9 @@ class Story:
         self._view = SimpleNamespace(settings=SimpleNamespace(partitions=2), documents={})
         self._view.layout, self._view.tenure = self._layouts.__getitem__, SimpleNamespace(term=term)
         self._spreader = Spreader(self._view, self.roster, policy)
-        self.slow, self.full, self.reliefs, self.refused = set(), set(), 0, {}
+        self.slow, self.queued, self.reliefs, self.refused = set(), set(), 0, {}
 
-    def run(self, seconds, *cores, with_room=24):
+    def run(self, seconds, *cores, with_room=48):
         """Takes what each partition costs, and gives how many logs each then has."""
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
@@ -121,6 +109,7 @@ class Story:
                 leading=True,
                 cores=cost,
                 bytes_per_s=round(cost * 80 * MIB),
+                has_queue=log in self.queued,
             )
             for log, cost in costs.items()
         ]
@@ -128,9 +117,7 @@ class Story:
         if self.reliefs and 1 in costs:
             self._view.routes[1] = replace(self._view.routes[1], term=self.reliefs, relieved="n9")
         for index, name in enumerate(self.roster.records):
-            report = NodeReport(
-                partitions=tuple(led[index : index + 1]), has_room=index < with_room and name not in self.full
-            )
+            report = NodeReport(partitions=tuple(led[index : index + 1]), has_room=index < with_room)
             report = replace(report, slow="processor" * (name in self.slow), refused_bytes_per_s=self.refused)
             self.roster.hear(CheckIn(name, "run", report), TICK_S, self.now)
 
@@ -166,38 +153,58 @@ def test_an_operators_policy_holds(policy, logs):
 
 def test_senders_that_catch_up_after_each_handover_for_lost_time_cause_no_spreading(story):
     for story.reliefs in range(2, 30):
-        story.run(6, 1.2, 0.3)
-        assert story.run(9, 0.45, 0.3) == [1, 1]
+        story.queued = {1}
+        story.run(6, 0.3, 0.8)
+        story.queued = set()
+        assert story.run(9, 0.3, 0.45) == [1, 1]
 
 
-def test_a_log_that_is_too_much_for_each_of_its_leaders_is_spread_although_they_keep_handing_it_on(story):
-    story.refused = {1: 2 * MIB}
-    for story.reliefs in range(2, 5):
-        logs = story.run(2, 0.3, 0.5)
-    assert logs[1] >= 5
+def test_a_log_that_is_too_much_for_its_heir_too_is_spread(story):
+    story.refused, story.reliefs = {1: 2 * MIB}, 2
+    assert story.run(9, 0.3, 0.5)[1] >= 5
 
 
-@pytest.mark.parametrize(("slow", "logs"), [({"n0"}, 1), ({"n9"}, 5)])
-def test_a_slow_leader_gets_time_to_hand_over_before_its_refusals_count(story, slow, logs):
-    story.slow, story.refused = slow, {0: MIB}
-    assert story.run(3, 0.5, 0.3) == [logs, 1] and story.run(1, 0.5, 0.3) == [5, 1]
+@pytest.mark.parametrize("slow", [set(), {"n0"}])
+def test_a_full_leader_whose_senders_only_wait_gets_its_share_of_the_nodes_after_three_seconds(story, slow):
+    """Bug 401. On a slower machine its log uses too little CPU time to be spread for that."""
+    story.slow, story.queued = slow, {0}
+    assert story.run(2.5, 0.5, 0.3) == [1, 1] and story.run(1, 0.5, 0.3) == [6, 1]
 
 
-@pytest.mark.parametrize(("slow", "is_spread"), [({"n0"}, False), ({"n9"}, True)])
-def test_a_slow_leader_gets_twice_that_time_unless_its_partition_is_cramped(slow, is_spread):
-    (story := Story(nodes=12)).run(60, 0.3, 0.3)
-    story.slow, story.refused = slow, {0: 2 * MIB}
-    assert (story.run(4, 0.5, 0.3)[0] > 1) == is_spread and story.run(4, 0.5, 0.3)[0] > 1
+@pytest.mark.parametrize("quiet_s", [0, 0.5])
+def test_a_log_that_keeps_refusing_a_seventh_of_its_events_is_spread(story, quiet_s):
+    """Bug 1710. Senders that wait out each refusal hide most of a surge, and come back in waves."""
+    for _ in range(10):
+        story.refused = {0: 7 * MIB}
+        logs = story.run(0.5, 0.5, 0.3)
+        story.refused = {}
+        story.run(quiet_s, 0.5, 0.3)
+    assert logs[0] >= 6 and logs[1] == 1
+
+
+def test_queues_that_pass_spread_nothing(story):
+    for _ in range(20):
+        story.queued = {0}
+        story.run(2, 0.5, 0.3)
+        story.queued = set()
+        assert story.run(8, 0.5, 0.3) == [1, 1]
+
+
+def test_partitions_whose_senders_all_wait_share_the_nodes_in_one_change():
+    (story := Story(nodes=48)).run(60, 0.3, 0.3)
+    story.queued = {0, 1}
+    assert story.run(4, 0.6, 0.4) == story.run(60, 3, 2) == [12, 8]
+
+
+def test_one_stripe_with_a_queue_gets_its_partition_no_more_logs(story):
+    assert story.run(30, 1.2, 0.1) == [4, 1]
+    story.queued = {stripe_number(0, 1)}
+    assert story.run(30, 1.6, 0.1) == [4, 1]
 
 
 def test_slow_nodes_have_no_room(story):
-    story.slow = {f"n{index}" for index in range(12, 24)}
-    assert story.run(60, 3, 0.1) == [1, 1]
-
-
-def test_a_partition_that_waited_for_a_flooded_one_is_spread_only_if_its_load_lasts(story):
-    assert story.run(2, 3, 0.1)[0] >= 8
-    assert story.run(30, 3, 0.8)[1] == 1 and story.run(10, 3, 0.8)[1] == 2
+    story.slow = {f"n{index}" for index in range(2, 24)}
+    assert story.run(4, 0.3, 0.1) == [1, 1] and story.run(1, 3, 0.1) == [3, 1]
 
 
 def test_a_second_large_partition_does_not_wait_for_the_first_ones_senders(story):
@@ -213,20 +220,8 @@ def test_a_flood_is_spread_although_nodes_keep_failing(story):
 
 def test_a_full_cluster_spreads_nothing_in_its_lulls_but_does_once_it_has_room(story):
     for _ in range(20):
-        assert story.run(8, 3, 0.1, with_room=8) == story.run(1, 3, 0.1) == [1, 1]
+        assert story.run(8, 3, 0.1, with_room=0) == story.run(1, 3, 0.1) == [1, 1]
     assert story.run(5, 3, 0.1) == [9, 1]
-
-
-@pytest.mark.parametrize(("other", "logs"), [(0.1, 9), (5, 1)])
-def test_a_flood_whose_refusals_fill_every_node_is_spread_if_one_log_has_most_of_the_load(story, other, logs):
-    story.run(10, 0.3, other, with_room=0)
-    story.refused = {0: 8 * MIB}
-    assert story.run(3, 0.6, other, with_room=0) == [logs, 1]
-
-
-def test_a_full_leader_of_most_of_the_load_gets_many_logs_soon_although_its_senders_only_wait(story):
-    story.slow = story.full = {"n0"}
-    assert story.run(1, 0.5, 0.1) == [1, 1] and story.run(2, 0.5, 0.1) == [6, 1]
 
 
 def efforts_after(seconds, loop, step=0.0, led=40 * MIB, followed=0, offered=0, clicks=0.0, messages=0):
@@ -234,13 +229,13 @@ def efforts_after(seconds, loop, step=0.0, led=40 * MIB, followed=0, offered=0, 
     for now in range(seconds):
         efforts.note_offer(0, offered, is_refused=True)
         replicas = {0: Work(LEADER, led * now, clicks), 1: Work(FOLLOWER, followed * now)}
-        efforts.update(Usage(now, loop * now, 0, step * now, messages * now), replicas)
+        efforts.update(Usage(now, loop * now, step * now, messages * now), replicas)
     return efforts
 
 
 def test_a_log_is_charged_only_its_share_of_the_loop():
     efforts = efforts_after(2, loop=0.9, followed=160 * MIB, offered=40 * MIB)
-    assert efforts.of_logs == {0: (0.3, 40 * MIB)} and efforts.refused == {0: 40 * MIB} and efforts.is_loop_full
+    assert efforts.of_logs == {0: (0.3, 40 * MIB)} and efforts.refused == {0: 40 * MIB}
 
 
 def test_steps_count_once_they_have_cost_more_than_the_loop_for_a_while():
@@ -254,7 +249,7 @@ def test_steps_show_a_surge_within_seconds_but_not_a_new_leaders_first_seconds(r
     for now in range(104):
         is_late = now > 100
         total, step = total + (150 * MIB if is_late else usual), step + (0.95 if is_late else 0.012 * (role == LEADER))
-        efforts.update(Usage(now, 0.2 * now, 0, step), {0: Work(LEADER if is_late else role, total)})
+        efforts.update(Usage(now, 0.2 * now, step), {0: Work(LEADER if is_late else role, total)})
     assert efforts.of_logs[0].cores > 0.9 if is_high else efforts.of_logs[0].cores == 0.2
 
 
@@ -273,8 +268,8 @@ def test_a_quiet_log_is_not_blamed_for_a_busy_loop():
 
 def test_no_crowding_makes_a_log_of_a_few_mib_a_second_worth_spreading():
     (effort,) = efforts_after(120, loop=1.0, step=1.0, led=5 * MIB).of_logs.values()
-    need = need_of(PartitionReport(partition=0, cores=effort.cores, bytes_per_s=effort.bytes_per_s), 500 * MIB, False)
-    assert not changes((3600, need.cores))
+    assert not is_held_up_by_load(PartitionReport(partition=0, cores=effort.cores, has_queue=True), 500 * MIB)
+    assert not changes((3600, effort.cores))
 
 
 def test_the_share_of_free_cores_is_read_from_the_kernel():

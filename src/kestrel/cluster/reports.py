@@ -1,5 +1,7 @@
 """What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
 
+from typing import Annotated
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -101,6 +103,8 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     cores: float = 0.0
     bytes_per_s: int = 0
     """What leading it has just cost, and for how much. See `control/effort.py`."""
+    has_queue: Annotated[bool, levels.Since(8, ignorable=True)] = False
+    """Events wait for it so long that it has cut the gateways' credit."""
 
 
 class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
@@ -129,6 +133,6 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     nearest_zone_ms: int = 0
     """Its usual round trip to the nearest other zone. 0 if it knows none."""
     has_room: bool = False
-    """Its loop and its cores could take more work."""
+    """Its machine has idle cores."""
     refused_bytes_per_s: dict[int, int] = {}
     """By log, what its gateway has just refused."""

@@ -13,7 +13,6 @@ from typing import Any, NamedTuple
 
 import psutil
 
-from kestrel import resources
 from kestrel.control.placement import SHARES
 from kestrel.limits import MIB
 from kestrel.load.lost_time import MANY_CORES
@@ -27,9 +26,8 @@ MESSAGE_BYTES = 12_000
 """A message from a peer costs as much as leading this much. Stripes don't spare a partition's leader any messages."""
 LEAST_BYTES_PER_CORE = 16 * MIB
 """A second. No machine is as slow as that, so a loop that seems to be is busy with something else."""
-FULL_LOOP = 0.8
 LEAST_FREE = 0.25
-"""A node has room while its loop is less busy than the first, and this share of its cores is free."""
+"""A node has room while this share of its cores is free."""
 SATURATED_FREE, SATURATED_AFTER_S = 0.4, 3.0
 """A machine is saturated once less than this share of its cores has been free for this long. Steps and serving
 count as free, so a machine that is quite full still shows a quarter."""
@@ -46,8 +44,6 @@ class Usage(NamedTuple):
 
     now: float
     loop: float
-    waited: float
-    """By the loop, for a core."""
     step: float
     messages: int = 0
     """How many it has received from peers."""
@@ -55,7 +51,7 @@ class Usage(NamedTuple):
     @classmethod
     def measure(cls, step_s: float, messages: int) -> "Usage":
         """For the loop's thread."""
-        return cls(time.monotonic(), time.thread_time(), resources.waited_s(), step_s, messages)
+        return cls(time.monotonic(), time.thread_time(), step_s, messages)
 
 
 class Work(NamedTuple):
@@ -85,7 +81,6 @@ class Efforts:
         """Of those that the node leads."""
         self.refused: dict[int, int] = {}
         """By log, the bytes a second that the node's gateway has refused."""
-        self.is_loop_full = False
         self._usage: Usage | None = None
         self._totals: dict[int, int] = {}
         self._usual: dict[int, float] = {}
@@ -109,7 +104,6 @@ class Efforts:
         seconds = usage.now - last.now
         loop, step = (usage.loop - last.loop) / seconds, max(0.0, usage.step - last.step) / seconds
         self._step += (weight := 1 - math.exp(-seconds / _STEP_MEMORY_S)) * (step - self._step)
-        self.is_loop_full = loop + (usage.waited - last.waited) / seconds > FULL_LOOP
         self.refused = {log: round(size / seconds) for log, size in refused.items()}
         sizes = {log: max(0, total - totals.get(log, total)) for log, total in self._totals.items()}
         led = {log: size for log, size in sizes.items() if size and replicas[log].role == LEADER}

@@ -211,7 +211,7 @@ class Node:
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,
             release=levels.RELEASE,
-            has_room=not efforts.is_loop_full and self._free_cores.share(now) >= LEAST_FREE,
+            has_room=self._free_cores.share(now) >= LEAST_FREE,
             refused_bytes_per_s=efforts.refused,
             level=min([self.view.level, *(each.timeline.level for each in self.partitions.values() if each.leading)]),
         )

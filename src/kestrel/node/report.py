@@ -85,6 +85,7 @@ def describe(partition: Shard, shortfall: Shortfall, offload: Offload, effort: E
         alarms=tuple(alarms),
         cores=effort.cores,
         bytes_per_s=effort.bytes_per_s,
+        has_queue=partition.intake.has_queue,
     )
 
 

@@ -78,7 +78,7 @@ def _machine():
         "kestrel.cluster.membership.is_listening": no,
         "kestrel.control.agent.psutil": SimpleNamespace(Process=lambda: process, Error=OSError),
         "kestrel.control.effort.FreeCores.share": lambda self, now: 1.0,
-        "kestrel.control.effort.Usage.measure": lambda *_: Usage(time.monotonic(), OWNER.get().loop_s(), 0, 0),
+        "kestrel.control.effort.Usage.measure": lambda *_: Usage(time.monotonic(), OWNER.get().loop_s(), 0),
         "kestrel.control.pulse.ChildrenTime": lambda: SimpleNamespace(since_last=float),
         "kestrel.control.pulse.CoreUse": lambda: SimpleNamespace(since_last=lambda: OWNER.get().cores()),
         "kestrel.control.pulse.ThreadsTime": lambda: SimpleNamespace(since_last=float),
