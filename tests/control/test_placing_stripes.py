@@ -137,3 +137,9 @@ def test_a_machine_that_has_just_been_slow_keeps_its_logs_and_leads_no_more(load
     plans = Plan(0, ("m0-0", "m1-0", "m2-0")), Plan(1, ("m0-0", "m1-0", "m2-0")), Plan(2, ("m2-0", "m3-0", "m0-0"))
     assert "m1-0" not in {each.plan.nodes[0] for each in settle(hosts, [carried_out(plan, load) for plan in plans])}
     assert not next_plans(hosts[:3], [carried_out(Plan(0, ("m1-0", "m0-0", "m2-0")), load)])
+
+
+def test_no_replica_moves_for_balance_to_a_node_whose_loop_is_busy():
+    hosts = [each._replace(is_busy=each.machine != "m5") for each in cluster(6)]
+    standings = settle(hosts, spread(cluster(3), 6))
+    assert {name for each in standings for name in each.plan.nodes} == {"m0-0", "m1-0", "m2-0", "m5-0"}

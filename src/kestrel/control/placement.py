@@ -72,6 +72,8 @@ class Host(NamedTuple):
     free_bytes: float = math.inf
     was_slow: bool = False
     """It has lately given up a log for lost time. That makes it look idle, but it gets no more work."""
+    is_busy: bool = False
+    """Its loop has no time to build a fold, so no replica moves to it for balance."""
 
 
 class Standing(NamedTuple):
@@ -265,7 +267,7 @@ class Layout:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
         of_machine: dict[str, tuple[float, str, str]] = {}
         for host in self._takers:
-            if host.condition == Condition.FIT and not host.was_slow:
+            if host.condition == Condition.FIT and not (host.was_slow or host.is_busy):
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)

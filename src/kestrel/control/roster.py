@@ -21,6 +21,7 @@ LONGEST_PROBATION_S = 900.0
 NO_LEADING_S = 30.0
 """A node that gave up a log for lost time gets none to lead for this long. It doubles each time, since a machine
 under a CPU quota looks well until it leads."""
+_BUSY_CPU = 0.8
 _MISSED_CHECK_INS = 3
 _SLACK_S = 1.0
 _ONE_FAILURE_S = 5.0
@@ -201,6 +202,7 @@ class Roster:
                 remote=record.member.zone in remote,
                 free_bytes=record.report.disk_free_bytes if record.report.disk_total_bytes else float("inf"),
                 was_slow=now < record.no_leading_until,
+                is_busy=record.report.cpu > _BUSY_CPU,
             )
             for _, record in sorted(self.records.items())
         ]
