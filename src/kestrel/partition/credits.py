@@ -37,6 +37,11 @@ class Credits:
         if wait_s < self._shortest_wait_s:
             self._shortest_wait_s = wait_s
 
+    @property
+    def is_cut(self) -> bool:
+        """A queue stands, before the log or before its steps."""
+        return self.is_backlogged or bool(self._granted)
+
     def of(self, gateway: str) -> int:
         return BACKLOGGED_BYTES if self.is_backlogged else self._granted.get(gateway, self._default)
 

@@ -69,6 +69,10 @@ class Intake:
         self._written: deque[_Written] = deque()
         self._answered = asyncio.Event()
 
+    @property
+    def has_queue(self) -> bool:
+        return self._credits.is_cut
+
     async def pass_on(self, arrived_by: float) -> None:
         """Returns once the parts that arrived by then have their results."""
         while first := self._written[0].parts[0][1] if self._written else next(iter(self.queued), None):
