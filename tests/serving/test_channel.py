@@ -377,6 +377,28 @@ def test_an_update_waits_a_moment_for_the_round_that_is_under_way(
     on_virtual_clock(story(), monkeypatch)
 
 
+def test_an_update_that_lacks_the_last_round_waits_for_no_slow_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> list[float]:
+        with running_site(tmp_path) as site:
+            await site.open_stream()
+            await asyncio.sleep(1.01)
+            loop, delays = asyncio.get_running_loop(), []
+            for number in range(20):
+                before, ended = len(site.messages()), loop.time()
+                site.send(f"new{number}")
+                site.rounds.complete(position=site.timeline.position)
+                site.rounds.begin()
+                while not any(message["windows"] for message in site.messages()[before:]):
+                    await asyncio.sleep(0.002)
+                delays.append(loop.time() - ended)
+                await asyncio.sleep(ended + 0.6 + number / 100 - loop.time())
+            return delays
+
+    assert max(on_virtual_clock(story(), monkeypatch)) < 0.16
+
+
 def test_one_frozen_leader_slows_no_other_partitions_streams_or_polls(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -25,7 +25,9 @@ class Rounds:
         """The epoch whose replay is about to switch. Stripes screen late events under it too."""
         self._begun = self._ended = self._completed = 0
         """A round may end without a slow stripe. It is complete once each has answered it, or a later one, in full."""
-        self._completed_at, self._due_at = -math.inf, math.inf
+        self.position = 0
+        """The partition's, when the last round ended."""
+        self._ended_at, self._completed_at, self._due_at = -math.inf, -math.inf, math.inf
         self._owed_since: float | None = None
         self._wanted_after = -1
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
@@ -50,11 +52,16 @@ class Rounds:
     def are_stalled(self) -> bool:
         return asyncio.get_running_loop().time() - self._completed_at > PATIENCE_S
 
-    async def await_running(self) -> None:
-        """Gives a round that is under way or due a moment to end. A stream's update would otherwise just miss it."""
-        if (ended := self._ended) < self._begun or self._due_at < asyncio.get_running_loop().time() + SOON_S:
+    async def await_running(self, lacks_last: bool = False) -> None:
+        """Gives a round that is under way or due a moment to end. A stream's update would otherwise just miss it.
+
+        For a stream that lacks the last round too, that moment began when the last one ended.
+        """
+        now, ended = asyncio.get_running_loop().time(), self._ended
+        most_s = RUNNING_S - (now - self._ended_at if lacks_last else 0.0)
+        if most_s > 0 and (ended < self._begun or self._due_at < now + SOON_S):
             with contextlib.suppress(TimeoutError):
-                await self._await(lambda: self._ended > ended, RUNNING_S)
+                await self._await(lambda: self._ended > ended, most_s)
 
     async def _await(self, condition: Callable[[], bool], most_s: float) -> None:
         waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -74,11 +81,12 @@ class Rounds:
         self.wanted.clear()
         return self._begun
 
-    def complete(self, number: int | None = None) -> None:
+    def complete(self, number: int | None = None, position: int = 0) -> None:
         """The round that began last has ended. It has completed those up to that number, or by default all."""
         self._ended, number = self._begun, self._begun if number is None else number
+        self.position, self._ended_at = position, asyncio.get_running_loop().time()
         if number > self._completed:
-            self._completed, self._completed_at = number, asyncio.get_running_loop().time()
+            self._completed, self._completed_at = number, self._ended_at
             self._owed_since = self._completed_at if self._wanted_after >= number else None
         for waiter, condition in self._waiters.items():
             if condition() and not waiter.done():

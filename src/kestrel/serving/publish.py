@@ -119,6 +119,7 @@ class _Kind(NamedTuple):
     partition: int
     confirm: bool
     for_standby: bool
+    lacks_round: bool
 
 
 def install(node: Host) -> None:
@@ -155,8 +156,12 @@ class _Publisher:
                 del self._senders[oldest]
 
     def _add(self, asked: _Asked, on_tick: bool = False) -> None:
-        fetch = asked.fetch
-        if (kind := _Kind(fetch.partition, fetch.confirm, fetch.at_least is not None)) not in self._waiting:
+        fetch, lacks_round = asked.fetch, False
+        if not fetch.confirm and fetch.at_least is None:
+            with contextlib.suppress(NotLeader):
+                lacks_round = fetch.since < self._node.leading(fetch.partition).rounds.position
+        kind = _Kind(fetch.partition, fetch.confirm, fetch.at_least is not None, lacks_round)
+        if kind not in self._waiting:
             self._waiting[kind] = []
             self._node.spawn(self._answer_all(kind, on_tick))
         self._waiting[kind].append(asked)
@@ -169,7 +174,7 @@ class _Publisher:
             await asyncio.sleep(_GATHER_S)
         elif not kind.confirm:
             with contextlib.suppress(NotLeader):
-                await self._node.leading(kind.partition).rounds.await_running()
+                await self._node.leading(kind.partition).rounds.await_running(kind.lacks_round)
         waiting = self._waiting.pop(kind)
         may_answer = not kind.confirm or await _still_leads(self._node, kind.partition)
         until, shared = time.monotonic() + _SLICE_S, list[_Shared]()

@@ -112,6 +112,8 @@ class Gatherer:
         due_s, stripes = after_turn(EVERY_S, least_s), len(self._partition.timeline.spread.stripes)
         if began.monotonic < self._busy_until:
             least_s = due_s if stripes >= MANY_STRIPES else after_turn(TICK_S, least_s)
+        if self._node.now().monotonic >= began.monotonic + due_s:
+            return  # Even a wait of no time takes three turns of a busy loop.
         if stripes:
             self._rounds.expect(began.monotonic + due_s - self._node.now().monotonic)
         await asyncio.sleep(began.monotonic + least_s - self._node.now().monotonic)
@@ -178,7 +180,7 @@ class Gatherer:
             if each.lost and each.broken:  # A sound stripe has only skipped positions after a crash.
                 logger.error("partition %d: positions %s of log %d are lost", partition.number, each.lost, each.stripe)
         self._reached = reached
-        self._rounds.complete(oldest_round)
+        self._rounds.complete(oldest_round, partition.timeline.position)
         return len(whole) < len(answered) or any(each.request.round < self._round for each in answered.values())
 
     def _ask_idle(self, requests: dict[int, AskStretch]) -> None:
