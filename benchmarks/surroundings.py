@@ -19,14 +19,17 @@ class Second(NamedTuple):
     sync_s: float
     """The longest that a small write and its sync took, among those that began in it."""
     written_mb: float
+    read_mb: float
+    discarded_mb: float
     idle_s: float
     """With the time of niced processes, which give way."""
     withheld_s: float
 
 
-def _totals() -> tuple[float, float, float]:
-    cpu, disks = psutil.cpu_times(), psutil.disk_io_counters()
-    return disks.write_bytes / 1e6 if disks else 0.0, cpu.idle + cpu.iowait + cpu.nice, cpu.steal
+def _totals() -> tuple[float, ...]:
+    cpu, disks = psutil.cpu_times(), [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
+    megabytes = (512e-6 * sum(int(fields[column]) for fields in disks) for column in (6, 2, 13))
+    return *megabytes, cpu.idle + cpu.iowait + cpu.nice, cpu.steal
 
 
 def _time_syncs(path: Path, start: float, seconds: int) -> list[float]:
@@ -63,5 +66,6 @@ def describe(seconds: Sequence[Second]) -> str:
     syncs = " ".join(f"{1000 * max(each.sync_s for each in group):.0f}" for group in groups)
     return (
         f"by {_SHOWN_TOGETHER} s, longest sync in ms: {syncs}; MB/s written: {means(lambda each: each.written_mb)}; "
+        f"read: {means(lambda each: each.read_mb)}; discarded: {means(lambda each: each.discarded_mb)}; "
         f"cores idle: {means(lambda each: each.idle_s)}; withheld: {means(lambda each: each.withheld_s)}"
     )

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import pickle
+import random
 import time
 import tracemalloc
 from collections.abc import AsyncIterator, Coroutine
@@ -383,20 +384,21 @@ def test_an_update_that_lacks_the_last_round_waits_for_no_slow_one(
     async def story() -> list[float]:
         with running_site(tmp_path) as site:
             await site.open_stream()
-            await asyncio.sleep(1.01)
-            loop, delays = asyncio.get_running_loop(), []
-            for number in range(20):
-                before, ended = len(site.messages()), loop.time()
-                site.send(f"new{number}")
+            loop, draws, unseen, delays = asyncio.get_running_loop(), random.Random(0), dict[int, float](), []
+            for number in range(30):
+                site.send(f"new{number}", campaigns=number + 10)
                 site.rounds.complete(position=site.timeline.position)
                 site.rounds.begin()
-                while not any(message["windows"] for message in site.messages()[before:]):
-                    await asyncio.sleep(0.002)
-                delays.append(loop.time() - ended)
-                await asyncio.sleep(ended + 0.6 + number / 100 - loop.time())
-            return delays
+                unseen[number + 10], ends = loop.time(), loop.time() + draws.uniform(0.1, 0.35)
+                while loop.time() < ends:
+                    await asyncio.sleep(0.005)
+                    latest = [message for message in site.messages()[-3:] if message["windows"]]
+                    shown = max((len(message["windows"][-1]["campaigns"]) for message in latest), default=0)
+                    delays += [loop.time() - unseen.pop(each) for each in list(unseen) if each <= shown]
+            return delays[5:]
 
-    assert max(on_virtual_clock(story(), monkeypatch)) < 0.16
+    delays = on_virtual_clock(story(), monkeypatch)
+    assert len(delays) > 20 and max(delays) < 0.16
 
 
 def test_one_frozen_leader_slows_no_other_partitions_streams_or_polls(
