@@ -68,7 +68,7 @@ class Space:
         """
         now = time.monotonic()
         for old, (unread_at, due_at) in self._obsolete.copy().items():
-            if unread_at < now < due_at and self._obsolete.pop(old, None):
+            if unread_at < now < due_at and self._obsolete.pop(old, None) is not None:
                 with contextlib.suppress(OSError), old.open("r+b", buffering=0) as file:
                     if not deleting.is_shared(file.fileno(), names=1):
                         old.rename(path)
@@ -93,7 +93,7 @@ class Space:
             with contextlib.suppress(OSError):
                 self._check()
             for path, (_, due_at) in self._obsolete.copy().items():
-                if (closing or self.low or due_at < time.monotonic()) and self._obsolete.pop(path, None):
+                if (closing or self.low or due_at < time.monotonic()) and self._obsolete.pop(path, None) is not None:
                     try:
                         deleting.delete(path)
                     except OSError:
