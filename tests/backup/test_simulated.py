@@ -404,6 +404,54 @@ async def test_a_period_whose_events_came_back_is_credited_for_duplicates_that_a
     assert (await acts.invoice(cluster, LATELY))["total"] == "-980.00"
 
 
+@pytest.mark.parametrize("resent", [0, 899])
+@simulated
+async def test_lost_events_are_not_refunded_after_a_replay_under_a_plugin(site, resent):
+    """Bug 2285. The duplicates are credited once the last event is back."""
+    cluster, farm = await with_history(site, archive=True), clicks("farm", 900, LONG_AGO[0], "farm")
+    await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]) + farm[:resent])
+    await acts.confirm(cluster)
+    await acts.block(cluster, [], LONG_AGO[0], definition=BY_PUBLISHER)
+    assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
+    await acts.send(cluster, farm)
+    assert (await acts.invoice(cluster, (days_ago(9), days_ago(8))))["total"] == "-980.00"
+
+
+@pytest.mark.parametrize("replays", [False, True])
+@simulated
+async def test_cheaper_late_events_do_not_stand_in_for_lost_ones(site, replays):
+    """Bug 2285."""
+    cluster = await with_history(site, archive=True)
+    await acts.set_rates(cluster, "0.1", cheap := LONG_AGO[0] + 60)
+    await acts.invoice(cluster, LONG_AGO)
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, clicks("late", 1000, cheap))
+    await acts.confirm(cluster)
+    if replays:
+        await acts.block(cluster, ["other"], LONG_AGO[0])
+    assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
+    await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]) + clicks("farm", 900, LONG_AGO[0], "farm"))
+    assert (await acts.invoice(cluster, (days_ago(9), days_ago(8))))["total"] == "100.00"
+
+
+@simulated
+async def test_the_loss_of_invalid_events_keeps_no_credit_from_a_period(site):
+    """Bug 2285."""
+    cluster = await with_history(site, archive=True)
+    await acts.block(cluster, ["farm"], LONG_AGO[0])
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "100.00"
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.send(cluster, clicks("honest", 100, LONG_AGO[0]))
+    await acts.confirm(cluster)
+    await acts.block(cluster, ["farm", "honest"], LONG_AGO[0])
+    assert (await acts.invoice(cluster, LATELY))["total"] == "-100.00"
+
+
 @simulated
 async def test_after_lost_disks_no_invoice_is_issued_before_the_replays_are_repeated(site):
     """Bug 2341. Without a bucket, nothing holds the invoices."""

@@ -35,7 +35,7 @@ class Since(Struct, frozen=True):
     incomplete_in: Callable[[int, int], Iterable[Period]]
 
 
-class _Billed(Struct):
+class Billed(Struct):
     """One campaign's share of an account."""
 
     invoice: Invoice
@@ -43,6 +43,8 @@ class _Billed(Struct):
     """The last to bill it."""
     usage: Usage = NOTHING
     amount: Decimal = Decimal(0)
+    lines: Sequence[Line] = ()
+    """All its traffic by price, as of that charge."""
 
 
 def accounts(issued: Iterable[Invoice]) -> dict[Period, Account]:
@@ -97,7 +99,7 @@ def adjust(
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), billed_by_campaign(account)
     due, restated, accepted = [], [], _accepted_missing(account)
     for campaign in sorted(traffic.keys() | billed.keys()):
-        before, parts = billed.get(campaign) or _Billed(*account[0]), traffic.get(campaign, ())
+        before, parts = billed.get(campaign) or Billed(*account[0]), traffic.get(campaign, ())
         lines = _lines(campaign, parts, tariff, digits)
         more, amount = sum((line.usage for line in lines), NOTHING) - before.usage, amount_of(lines, digits)
         # A new `of_sum` for minutes without a sum changes no amount, but it must not pass unnoticed.
@@ -204,7 +206,7 @@ def invalid_of(charge: Charge) -> Mapping[str, int] | None:
     return {} if all(epoch == 1 for _, _, epoch in charge.epochs) else charge.invalid
 
 
-def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, since: Since | None) -> list[Cause]:
+def _why_recounted(campaign: str, change: Usage, count: Count, billed: Billed, since: Since | None) -> list[Cause]:
     """Rules only change which of a campaign's events are valid. Late events change their number, and so does an epoch
     with another idea of a duplicate. An epoch that sums another field changes no number of events."""
     if count.epochs == (last := billed.charge).epochs:
@@ -223,7 +225,7 @@ def _why_recounted(campaign: str, change: Usage, count: Count, billed: _Billed, 
     return ["amendment"] if is_left_alone and not is_summed_anew else ["amendment", "epoch"]
 
 
-def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: _Billed, since: Since) -> set[Cause]:
+def _why_exchanged(campaign: str, types: Set[str], count: Count, billed: Billed, since: Since) -> set[Cause]:
     """What may have put other events of these types in the place of those without a value, though no figure changed."""
     causes, last = set[Cause](), billed.charge
     if any(part for lost in since.incomplete_in(*last.period) for part in outside(billed.invoice.incomplete, *lost)):
@@ -278,11 +280,12 @@ def _by_campaign(parts: Mapping[int, Billable]) -> dict[str, Traffic]:
     return dict(traffic)
 
 
-def billed_by_campaign(account: Account) -> dict[str, _Billed]:
-    billed: dict[str, _Billed] = {}
+def billed_by_campaign(account: Account) -> dict[str, Billed]:
+    billed: dict[str, Billed] = {}
     for invoice, charge in account:
+        lines = _grouped(charge.restated if charge.corrects else charge.lines)
         for line in charge.lines:
-            before = billed.get(line.campaign) or _Billed(invoice, charge)
-            usage = before.usage + line.usage
-            billed[line.campaign] = _Billed(invoice, charge, usage, add_up([before.amount, Decimal(line.amount)]))
+            before = billed.get(line.campaign) or Billed(invoice, charge)
+            usage, amount = before.usage + line.usage, add_up([before.amount, Decimal(line.amount)])
+            billed[line.campaign] = Billed(invoice, charge, usage, amount, lines[line.campaign])
     return billed

@@ -14,6 +14,8 @@ from kestrel.billing.books import (
     CREDIT,
     FINAL,
     SHARED,
+    Count,
+    Epochs,
     Heading,
     Invoice,
     Period,
@@ -33,6 +35,8 @@ from kestrel.billing.overdelivery import Capper, Walk
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise, with_entries
 from kestrel.billing.unknown import stays_as_billed
+from kestrel.billing.usage import Parts
+from kestrel.billing.verifying import Basis
 from kestrel.billing.volumes import write_volume
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.types import BUILT_IN_TYPES
@@ -62,6 +66,13 @@ class Booking(Struct, frozen=True):
     is_dry_run: bool = False
     unpinned: list[int] = []
     """The epochs whose rules the books lack, and that verifying an invoice will need."""
+    recounts: list[Basis] = []
+    """If there are any, nothing was drafted: the job must be repeated with their outcome."""
+
+
+class _NeedsRecounts(Exception):
+    def __init__(self, bases: list[Basis]) -> None:
+        self.bases = bases
 
 
 class Pricing(Struct, frozen=True):
@@ -93,6 +104,8 @@ class Drafting(Struct, frozen=True):
     rules: dict[int, Epoch] | None = None
     """The scheduled epochs in full. They come with `archives`."""
     accepts_missing: bool = False
+    recounts: dict[tuple[Period, Epochs], bytes | None] = {}
+    """Billed periods that may have lost events, under their billed epochs. None if one can't be recounted."""
 
     @classmethod
     def of(
@@ -237,7 +250,10 @@ def show_issued(
 
 def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
     """One record books the period's invoice and those that only adjust, since a budget holds only for their sum."""
-    drafts, is_issued = draft_invoices(store, job)
+    try:
+        drafts, is_issued = draft_invoices(store, job)
+    except _NeedsRecounts as lack:
+        return Booking(None, [], recounts=lack.bases)
     (name, invoice), is_dry_run = [*drafts.items()][-1], dry_run and not is_issued
     answer = documents.invoice(store, job.books, name, invoice, shows_author, is_dry_run)
     if is_issued or dry_run:
@@ -300,12 +316,28 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
             return draft(unadjusted | earlier)
         raise excess.refusal(unadjusted)
 
-    stays = partial(stays_as_billed, timeline, job.versions)
-    drafts = draft({each for each, account in accounts.items() if stays(account, counts[each])})
+    drafts = draft(_staying_as_billed(job, tariff, accounts, counts))
     _check_judged(job.unjudged, drafts.values())
     if not job.accepts_missing:
         ledger.check_nothing_missing(drafts.values(), issued.values(), since.sums)
     return drafts, False
+
+
+def _staying_as_billed(
+    job: Drafting, tariff: Tariff, accounts: Mapping[Period, charges.Account], counts: Mapping[Period, Count]
+) -> set[Period]:
+    timeline, wanted = job.timeline, dict[tuple[Period, Epochs], Basis]()
+
+    @cache
+    def recount(period: Period, epochs: Epochs) -> Parts | None:
+        if period[0] >= timeline.floor and (period, epochs) not in job.recounts:
+            wanted[period, epochs] = Basis(period, False, epochs, timeline.archived, tariff.starts(*period))
+        return decode(found, Parts) if (found := job.recounts.get((period, epochs))) else None
+
+    stay = {each for each, own in accounts.items() if stays_as_billed(timeline, tariff, own, counts[each], recount)}
+    if wanted:
+        raise _NeedsRecounts([*wanted.values()])
+    return stay
 
 
 def _check_judged(unjudged: list[Unjudged], drafts: Iterable[Invoice]) -> None:

@@ -19,7 +19,17 @@ from msgspec.structs import replace
 from kestrel import levels, limits
 from kestrel.billing import documents, drafting, evidence, register, verifying
 from kestrel.billing.advertisers import with_rates
-from kestrel.billing.books import SHARED, Heading, Period, View, books_of, epoch_key, invoices_in, no_such_invoice
+from kestrel.billing.books import (
+    SHARED,
+    Epochs,
+    Heading,
+    Period,
+    View,
+    books_of,
+    epoch_key,
+    invoices_in,
+    no_such_invoice,
+)
 from kestrel.billing.credits import NewCredit
 from kestrel.billing.drafting import Booking
 from kestrel.billing.indexes import read_owner
@@ -30,8 +40,9 @@ from kestrel.billing.spend import leader as spend
 from kestrel.billing.stored import encode
 from kestrel.cluster import holds
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.failures import DefinitionFailed
 from kestrel.counting.types import all_types
-from kestrel.errors import Conflict, Expired, Invalid, Unavailable
+from kestrel.errors import Conflict, Damaged, Expired, Invalid, Unavailable
 from kestrel.http.tokens import Author
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -40,6 +51,7 @@ from kestrel.serving.windows import check_raw
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import run_in_tasks, survey
+from kestrel.storage.store import Unfetchable
 from kestrel.timeline.records import Book
 from kestrel.times import format_minute
 from kestrel.topics import topic
@@ -234,6 +246,8 @@ class Clerk:
         """Counts that change meanwhile go on the next invoice."""
         partition = await source.confirmed(self._node, request.partition)
 
+        recounts: dict[tuple[Period, Epochs], bytes | None] = {}
+
         async def attempt(with_archives: bool = False) -> Booking | None:
             # Drafting may take seconds, so it has a worker of its own. A repeated request need not wait for that.
             look = drafting.show_issued, request.partition, request.period, request.shows_author
@@ -248,7 +262,7 @@ class Clerk:
             basis = drafting.Drafting.of(
                 partition.timeline, request.partition, request.advertiser, request.period, request.by
             )
-            basis = replace(basis, accepts_missing=request.accepts_missing)
+            basis = replace(basis, accepts_missing=request.accepts_missing, recounts=recounts)
             epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
             if with_archives:
                 basis = replace(basis, archives=partition.timeline.select("archive"), rules=epochs)
@@ -259,6 +273,12 @@ class Clerk:
                 booking = await read_files(self._node, partition, lane, files, *job)
             except NeedsArchives:
                 return await attempt(with_archives=True)
+            for each in booking.recounts:
+                recounts[each.period, each.epochs] = await self._recount_if_possible(
+                    partition, request.advertiser, each
+                )
+            if booking.recounts:
+                return await attempt(with_archives)
             if booking.record is None:
                 return booking
             drafted = await self._drafted_in(partition, booking.record)
@@ -416,6 +436,13 @@ class Clerk:
         async with self._node.workers.turn(lane_of(partition, advertiser), advertiser):
             self._outbox.check_room(advertiser)
             return self._outbox.offer(advertiser, await self._read(partition, advertiser, job, *arguments))
+
+    async def _recount_if_possible(self, partition: Home, advertiser: str, basis: verifying.Basis) -> bytes | None:
+        """None if the loss has also taken the billed rules or their lists, or the raw records are gone."""
+        try:
+            return await self._recount(partition, advertiser, basis)
+        except (Expired, Damaged, Unfetchable, DefinitionFailed):
+            return None
 
     async def _recount_unexpired(
         self, partition: Home, advertiser: str, run: list[verifying.Basis]
