@@ -1,12 +1,15 @@
 """What an invoice has billed uses its budgets, also when its counts are lost."""
 
+import json
 from decimal import Decimal
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from kestrel.billing import filing
+from kestrel.billing.spend.messages import FRESHNESS, ReadBudgets, ReadSpend, ReadStates
 from kestrel.errors import Conflict
 from tests.backup.model import acts
 from tests.backup.model.acts import LATELY, LONG_AGO, clicks, days_ago, is_journal_current
@@ -54,6 +57,49 @@ async def test_an_earlier_period_that_no_longer_fits_beside_it_is_refused_with_t
     with pytest.raises(Conflict, match="A later period has lost events"):
         await acts.invoice(cluster, earlier)
     assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
+
+
+async def live_left(cluster, kind="total"):
+    """What is left on the page, which spend and the stream must agree with."""
+    (on_page,) = (await cluster.read(ReadBudgets(0, "acme")))["budgets"]
+    spend = (await cluster.ask(ReadSpend(0, "acme", None))).advertisers.first
+    in_spend = json.loads(spend.replace(b"," + FRESHNESS, b""))
+    states = msgspec.msgpack.decode((await cluster.ask(ReadStates(0, None))).states.first)
+    left = on_page["budgets"][kind]["left"]
+    assert in_spend["budgets"][kind]["left"] == left
+    assert [each["state"] for each in states] == (["spent"] if left == "0.00" else [])
+    return left
+
+
+@pytest.mark.parametrize("retention_days", [30, 100])
+@simulated
+async def test_what_is_left_allows_for_invoices_whose_counts_are_lost(site, retention_days):
+    """Bug 2360."""
+    cluster = await with_lost_counts(site, retention_days)
+    assert await live_left(cluster) == "30.00"
+    await acts.send(cluster, clicks("early", 20, LONG_AGO[0]) + clicks("later", 10, LATELY[0]))
+    assert await live_left(cluster) == "20.00"
+    await acts.send(cluster, clicks("early", 70, LONG_AGO[0]))
+    assert await live_left(cluster) == "20.00"
+    await acts.send(cluster, clicks("today", 25, acts.TODAY))
+    assert await live_left(cluster) == "0.00"
+
+
+@pytest.mark.parametrize("kind", ["day", "total"])
+@simulated
+async def test_so_it_does_for_an_invoice_of_today(site, kind):
+    """Bug 2360."""
+    cluster = await site.start("old", acts.NOW_MS, archive=True)
+    await acts.set_rates(cluster, 1, budgets={kind: "100"})
+    await acts.send(cluster, clicks("early", 70, acts.TODAY + 5))
+    await acts.invoice(cluster, (acts.TODAY, acts.TODAY + 60))
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.confirm(cluster)
+    await acts.send(cluster, clicks("later", 10, acts.TODAY + 90))
+    for resent in 0, 20, 70:
+        await acts.send(cluster, clicks("early", resent, acts.TODAY + 5))
+        assert await live_left(cluster, kind) == "20.00"
 
 
 class OtherClick(acts.Click):

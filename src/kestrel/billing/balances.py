@@ -8,6 +8,7 @@ import sys
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal, localcontext
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -24,7 +25,7 @@ from kestrel.billing.volumes import Entry
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import outline
 from kestrel.serving.windows import visible_blocks
-from kestrel.settings import END_OF_TIME
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, joined
 from kestrel.timeline.files import FileRef
@@ -34,6 +35,21 @@ _STRETCHES_IN_READ = 256
 
 Costs = dict[int, Amounts]
 """By the first minute of a stretch, each campaign's unrounded cost."""
+
+
+class Shortfall(NamedTuple):
+    """By owner, what a period that stays as billed was billed, less what the rule makes of its present counts."""
+
+    start: int
+    end: int
+    amounts: Amounts
+
+    def charge(self, balances: Balances, plan: Plan) -> None:
+        balances.correct(self.start, self.end, plan.at(self.end - 1), self.amounts)
+
+
+Shortfalls = Sequence[Shortfall]
+"""In order."""
 
 
 class Spent(Struct, array_like=True):
@@ -60,14 +76,18 @@ class History(Struct, frozen=True):
     end: int
     carried_from: int
     """As `days.first_billable`, for books of earlier releases."""
+    after_loss: Timeline | None = None
+    """Set if the log may have lost records. It has only what it takes to count and judge the billed periods."""
 
     @classmethod
     def of(cls, timeline: Timeline, blocks: Sequence[FileRef] | None = None) -> "History":
         start, end = days.filed_until(timeline), timeline.exact_until
         if blocks is None:  # `uncounted` has the minutes of the others.
-            blocks = [each for each in visible_blocks(timeline, start, end) if timeline.holds([each.name])]
+            visible = visible_blocks(timeline, timeline.kept if timeline.lost else start, end)
+            blocks = [each for each in visible if timeline.holds([each.name])]
         first = start if timeline.carried_from is None else timeline.carried_from
-        return cls(blocks, outline(timeline.schedule, 0, END_OF_TIME), start, end, first)
+        schedule = outline(timeline.schedule, 0, END_OF_TIME)
+        return cls(blocks, schedule, start, end, first, _after_loss(timeline, schedule) if timeline.lost else None)
 
     def first_unkept(self, tariff: Tariff) -> int:
         """The first minute that can be billed, and whose outcome is not in the books."""
@@ -89,6 +109,18 @@ class History(Struct, frozen=True):
                 for start, counts in zip(some, reader.counts(advertiser, None, sys.maxsize), strict=False):
                     costs[start] = prices.of_counts(start, counts)
         return costs
+
+
+def _after_loss(timeline: Timeline, schedule: Schedule) -> Timeline:
+    """It changes at most once a minute, so that an idle partition's histories compare equal."""
+    return Timeline(
+        timeline.settings,
+        time=timeline.time // MINUTE_MS * MINUTE_MS,
+        floor=timeline.floor,
+        kept=timeline.kept,
+        schedule=[*schedule],
+        lost=[*timeline.lost],
+    )
 
 
 def uncounted(timeline: Timeline) -> list[Range]:
@@ -136,12 +168,16 @@ def add_usage(costs: Costs, tariff: Tariff, starts: Sequence[int], parts: Mappin
                 sums[name] = EXACT.add(sums.get(name, ZERO), cost)
 
 
-def bill(balances: Balances, plan: Plan, costs: Costs) -> Shares:
-    """All those stretches together."""
-    shares = Shares()
+def bill(balances: Balances, plan: Plan, costs: Costs, shortfalls: Shortfalls = ()) -> Shares:
+    """All those stretches together. Each shortfall is charged where its period ends."""
+    shares, waiting = Shares(), [*reversed(shortfalls)]
     for start, each in sorted(costs.items()):
+        while waiting and waiting[-1].end <= start:
+            waiting.pop().charge(balances, plan)
         if each:
             balances.bill(start, plan.at(start), each, shares)
+    for shortfall in reversed(waiting):
+        shortfall.charge(balances, plan)
     return shares
 
 

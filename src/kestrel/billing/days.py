@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from kestrel.billing import ledger
-from kestrel.billing.books import Count, Period, View
+from kestrel.billing.books import FINAL, Count, Invoice, Period, View, final_counts_in
 from kestrel.billing.budgets import REACH
 from kestrel.billing.indexes import index_day
 from kestrel.billing.periods import count_periods
@@ -133,6 +133,21 @@ def count_billed(
             pieces += [counted[rest]] if rest in counted else []
             counts[period] = combined(period, pieces, tariff)
     return counts
+
+
+def count_invoiced(
+    store: FileStore,
+    timeline: Timeline,
+    blocks: Sequence[FileRef],
+    books: View,
+    tariff: Tariff,
+    issued: Iterable[Invoice],
+    more: Mapping[Period, int] | None = None,
+) -> dict[Period, Count]:
+    """The present counts of all invoiced periods. `more` has further ones, as for `count_billed`."""
+    final = final_counts_in(books.entries(store, FINAL))
+    unsettled = {each.period: each.carried_until for each in issued if not (each.only_adjusts or each.period in final)}
+    return final | count_billed(store, timeline, blocks, books, tariff, {**unsettled, **(more or {})})
 
 
 def read_days(store: FileStore, books: View, start: int, end: int) -> list[Count]:

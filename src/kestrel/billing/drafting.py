@@ -12,7 +12,6 @@ from kestrel.billing import balances, budgets, charges, credits, days, documents
 from kestrel.billing.balances import History
 from kestrel.billing.books import (
     CREDIT,
-    FINAL,
     SHARED,
     Count,
     Epochs,
@@ -21,7 +20,6 @@ from kestrel.billing.books import (
     Period,
     View,
     epoch_key,
-    final_counts_in,
     ids_by_period,
     period_id,
 )
@@ -285,10 +283,7 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     ledger.check_billable(timeline, period, tariff, issued)
     carried_until = days.check_carried(store, timeline, books, tariff, period)
 
-    counts = final_counts_in(books.entries(store, FINAL))
-    unsettled = {each.period: each.carried_until for each in issued.values() if not each.only_adjusts}
-    unsettled = {each: until for each, until in unsettled.items() if each not in counts} | {period: carried_until}
-    counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
+    counts = days.count_invoiced(store, timeline, job.blocks, books, tariff, issued.values(), {period: carried_until})
     restated = job.replays[-1].epoch if job.replays and timeline.level >= 8 else 0
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until, restated)
     changes = Changes(timeline, job.replays, late_records(store, timeline, job.archives, books.advertiser))

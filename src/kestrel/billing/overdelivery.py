@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from kestrel.billing import balances, charges
-from kestrel.billing.balances import Costs, History, Spent
+from kestrel.billing.balances import Costs, History, Shortfall, Spent
 from kestrel.billing.books import Billable, Cause, Charge, Count, Invoice, Opening, Overdelivery, Period, View
 from kestrel.billing.budgets import Plan
 from kestrel.billing.caps import OWN, ZERO, Amounts, Balances, Drifts, Roundings, Shares, add_shares, round_period
@@ -49,6 +49,7 @@ class Walk:
         self._plan, self._counts, self._unknown, self._expired_until = plan, counts, unknown, history.start
         self._periods = periods = sorted(counts)
         self._shares, self._openings = defaultdict[Period | None, Shares](dict), dict[Period, Balances]()
+        self.shortfalls: list[Shortfall] = []
         first, end, costs = history.first_counted(plan), periods[-1][1], Costs()
         if unknown:  # What they were billed is compared with all that they cost now, also before any budget.
             first = max(history.first_unkept(plan.tariff), min(first, min(unknown)[0]))
@@ -81,10 +82,13 @@ class Walk:
                 self._openings[period] = used.copy()
             if each:
                 used.bill(start, plan.at(start), each, self._shares[period])
+        for period in reversed(unknown):
+            self._use_what_was_billed(used, period)
 
     def _use_what_was_billed(self, used: Balances, period: Period) -> None:
         by_rule = {owner: share.billed for owner, share in self._shares.pop(period, {}).items()}
-        used.correct(*period, self._plan.at(period[1] - 1), _due(self._unknown[period], by_rule))
+        self.shortfalls.append(shortfall := Shortfall(*period, _due(self._unknown[period], by_rule)))
+        shortfall.charge(used, self._plan)
 
     def _with_expired(self, later: Costs, spent: Sequence[Spent]) -> Costs:
         """The expired minutes' costs too, for when their kept outcome won't do.

@@ -2,12 +2,13 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from typing import Any
 
 from msgspec import Struct
 
-from kestrel.billing import balances, documents
-from kestrel.billing.balances import Costs, History
+from kestrel.billing import balances, documents, shortfalls
+from kestrel.billing.balances import Costs, History, Shortfalls
 from kestrel.billing.books import View
 from kestrel.billing.budgets import Plan, read_plan
 from kestrel.billing.caps import OWN, ZERO, Balances, Left, Limits, Shares, add_shares, day_of
@@ -23,7 +24,7 @@ from kestrel.times import format_minute
 
 Lefts = tuple[Left | None, Left | None]
 RanOut = dict[tuple[str, int], int | None]
-"""By owner and index in `Lefts`: the minute since which nothing has been left. None if that minute has expired."""
+"""By owner and index in `Lefts`: the minute since which nothing has been left. None if that minute is not known."""
 
 
 def doubt(uncounted: Iterable[Range], incomplete: Iterable[Range], today: int, now: int) -> int:
@@ -76,18 +77,21 @@ def write_report(store: FileStore, job: Report) -> documents.Pieces:
         first = min(history.first_counted(plan), now)
         spent, end = balances.read_latest(store, books, history.start), day_of(now, tariff.tz)[1]
         live = {minute: _usages(rows) for minute, rows in job.live.items() if history.end <= minute < end}
-        starts, opening = plan.stretches(first, end, [tariff.tz]), balances.resume(plan, spent, first)
+        lacking = shortfalls.find(store, history, books, plan)
+        opening, lacking = shortfalls.balances_at(store, history, books, plan, first, lacking)
+        starts = sorted({*plan.stretches(first, end, [tariff.tz]), *(each.end for each in lacking)})
         end = min([end, *(start for start in starts if start > now)])
         starts = [start for start in starts if start < end]
         shown = max(today, plan.currency_since(now))
+        follow = partial(_follow, opening, lacking, plan, shown)
         # The first pass finds the stretches in which budgets ran out, and the second their minutes.
-        used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
+        used, shares, ran_out = follow(starts, _costs(store, job, plan, starts, end, live))
         finer, ends = set(starts), dict(zip(starts, [*starts[1:], end], strict=True))
         for start in set(ran_out.values()) - {None}:
             finer.update(range(start or 0, min(ends[start or 0], now + 1)))
         if len(finer) > len(starts):
             starts = sorted(finer)
-            used, shares, ran_out = _follow(opening, plan, starts, _costs(store, job, plan, starts, end, live), shown)
+            used, shares, ran_out = follow(starts, _costs(store, job, plan, starts, end, live))
         for each in (each for each in spent if each.start >= shown):
             add_shares(shares, each.shares)
         doubt_until = doubt(job.uncounted, job.incomplete, today, now)
@@ -115,13 +119,17 @@ def _costs(store: FileStore, job: Report, plan: Plan, starts: Sequence[int], end
 
 
 def _follow(
-    opening: Balances, plan: Plan, starts: Sequence[int], costs: Costs, shown: int
+    opening: Balances, lacking: Shortfalls, plan: Plan, shown: int, starts: Sequence[int], costs: Costs
 ) -> tuple[Balances, Shares, RanOut]:
     """The closing balances, the shares from `shown` on, and the stretches in which budgets ran out."""
     used, shares = opening.copy(), Shares()
     limits = plan.at(starts[0]).limits
     ran_out: RanOut = dict.fromkeys(_spent(used, limits, limits))
+    by_end = {each.end: each for each in lacking}
     for start in starts:
+        if start in by_end:  # Nothing says in which minute the lost events spent a budget.
+            by_end[start].charge(used, plan)
+            ran_out = {key: ran_out.get(key) for key in _spent(used, limits, limits)}
         days = [began for began, _ in used.days.values()]
         used.turn_to(start, terms := plan.at(start))
         # Few owners have costs in any one minute, so all are looked at only when a limit changes.

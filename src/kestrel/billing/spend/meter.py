@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 
 from kestrel.archive.block import read_pages
 from kestrel.archive.series import key_range, split_key
-from kestrel.billing import balances, standing
-from kestrel.billing.balances import Costs, History
+from kestrel.billing import balances, shortfalls, standing
+from kestrel.billing.balances import Costs, History, Shortfalls
 from kestrel.billing.books import View
 from kestrel.billing.budgets import Plan, has_budgets, read_plan
 from kestrel.billing.caps import OWN, ZERO, Balances, day_of
@@ -48,6 +48,9 @@ class _Watched(NamedTuple):
     today: int
     numbers: dict[str, int]
     """Of the campaigns that have a budget now."""
+    lacking: Shortfalls
+    """Those that end after the account's first minute. `opening` has the others."""
+    has_shortfalls: bool
 
     @property
     def start(self) -> int:
@@ -120,7 +123,10 @@ class Meter:
             yield from (each.books.advertiser for each in self._watched.values())
         elif added := set(new.blocks).difference(old.blocks):
             starts = {each.books.advertiser: each.start for each in self._watched.values()}
-            latest = max(starts.values())
+            latest, earliest = max(starts.values()), min(block.start for block in added)
+            for each in self._watched.values():  # Events that come back are in the account, and in its shortfall.
+                if each.lacking and earliest < each.lacking[-1].end:
+                    yield each.books.advertiser
             for block in (block for block in added if block.start < latest):
                 for marks in read_pages(store.need([block])[0], block, "marks"):
                     rows = np.flatnonzero((marks.values[0] > last.position) & (marks.minute < latest))
@@ -135,14 +141,20 @@ class Meter:
         plan = read_plan(store, filed, tariff := read_tariff(store, filed))
         today, end = day_of(now, tariff.tz)
         start = max(snapshot.start, min(day_of(today - 1, tariff.tz)[0], history.end))
-        known = (before.start, before.opening) if before and before.plan.version == plan.version else None
-        opening = balances.balances_at(store, history, filed, plan, start, known)
+        found = shortfalls.find(store, history, filed, plan)
+        if before and before.plan.version == plan.version and not (found or before.has_shortfalls):
+            opening = balances.balances_at(store, history, filed, plan, start, (before.start, before.opening))
+            lacking: Shortfalls = []
+        else:
+            opening, lacking = shortfalls.balances_at(store, history, filed, plan, start, found)
         starts = plan.stretches(start, end, [tariff.tz])
         parts = [part_at(books.advertiser, tariff, first, now, self._campaigns) for first in starts]
         account = Account(b"", tariff.at(now).digits, parts, end, min([end, *(each for each in starts if each > now)]))
         names, prefix = [name for name in plan.at(now).limits if name != OWN], key_range(books.advertiser)[0]
         numbers = self._campaigns.numbers([prefix + name.encode() for name in names]).tolist()
-        return _Watched(books, plan, opening, account, today, dict(zip(names, numbers, strict=True)))
+        return _Watched(
+            books, plan, opening, account, today, dict(zip(names, numbers, strict=True)), lacking, bool(found)
+        )
 
     def update(
         self,
@@ -196,8 +208,9 @@ class Meter:
         for number in sorted(outdated, key=lambda number: (number == wanted, outdated[number]), reverse=True):
             filed = replace((watched := self._watched[number]).books, volumes=self._last.volumes)
             plan = read_plan(store, filed, read_tariff(store, filed))  # The one it has may name volumes that are gone.
-            opening = balances.balances_at(store, self._last.history, filed, plan, watched.start)
-            self._watched[number] = watched._replace(opening=opening)
+            found = shortfalls.find(store, self._last.history, filed, plan)
+            opening, lacking = shortfalls.balances_at(store, self._last.history, filed, plan, watched.start, found)
+            self._watched[number] = watched._replace(opening=opening, lacking=lacking, has_shortfalls=bool(found))
             refreshed.append(number)
             del outdated[number]
             if time.monotonic() >= deadline:
@@ -250,10 +263,12 @@ class Meter:
 
     def _apply_rule(self, number: int, costs: Costs, describes: bool) -> None:
         assert self._last is not None
-        (books, plan, opening, account, today, numbers), now = self._watched[number], self._last.minute
+        (books, plan, opening, account, today, numbers, lacking, _), now = self._watched[number], self._last.minute
         used, first = opening.copy(), max(today, plan.currency_since(now))
-        balances.bill(used, plan, {start: each for start, each in costs.items() if start < first})
-        shares = balances.bill(used, plan, {start: each for start, each in costs.items() if first <= start <= now})
+        earlier = {start: each for start, each in costs.items() if start < first}
+        balances.bill(used, plan, earlier, [each for each in lacking if each.end <= first])
+        shown = {start: each for start, each in costs.items() if first <= start <= now}
+        shares = balances.bill(used, plan, shown, [each for each in lacking if first < each.end <= now])
         used.turn_to(now, terms := plan.at(now))
         doubt = standing.doubt(self._last.uncounted, self._last.incomplete, today, now)
         for owner in self._closed[books.advertiser] - terms.limits.keys():
