@@ -137,7 +137,8 @@ def test_old_tokens_wait_for_the_confirmation_except_those_of_ad_servers(start_c
         fresh = [named, issue(new, "admin", named), issue(new, "finance")]
         expect(new, valid=fresh, waiting=waiting)
         assert new.post("/v1/confirm", token=fresh[1]).status == 403
-        assert ok(new.post("/v1/confirm", token=named)) == {"restore": True, "released": []}
+        confirmed = ok(new.post("/v1/confirm", token=named))
+        assert confirmed.pop("incomplete") and confirmed == {"restore": True, "released": []}
         expect(new, valid=waiting)
         wait_until(lambda: new.get("/v1/counts", FIRST, token=reader).status == 200, "the advertiser's counts")
 

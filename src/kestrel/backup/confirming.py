@@ -1,11 +1,13 @@
 """`POST /v1/confirm`: the operator's word that a restored cluster, or a held partition, has all that it should."""
 
 from functools import partial
+from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import levels
+from kestrel.backup.gaps import ReviewGaps
 from kestrel.backup.host import Host
 from kestrel.backup.lost_invoices import Lost, Withdraw
 from kestrel.billing.register import Registered
@@ -13,6 +15,7 @@ from kestrel.cluster import holds
 from kestrel.epochs.describing import all_orders, describe_each
 from kestrel.errors import Conflict, Unavailable
 from kestrel.http.messages import Forbidden, Request, Response, json_response
+from kestrel.timeline.absences import Range, joined
 from kestrel.times import format_minute
 
 CALL_S = 90.0
@@ -26,6 +29,8 @@ def install(node: Host) -> None:
 class Confirmation(Struct, frozen=True, forbid_unknown_fields=True):
     withdrawn: list[str] = []
     """The ids of lost invoices that their advertisers will not pay, or `all`."""
+    complete: bool = False
+    """All lost events have been sent again, so their minutes are no longer `incomplete`."""
 
 
 async def _confirm(node: Host, request: Request) -> Response:
@@ -38,7 +43,7 @@ async def _confirm(node: Host, request: Request) -> Response:
         )
     if (restore and restore.probation) or await holds.read(node.view):
         await _require_orders_applied(node)
-    lost = await _withdraw(node, order.withdrawn)
+    lost = await _withdraw(node, order.withdrawn) | await _review_gaps(node, order.complete)
     if restore and restore.probation:
         await node.restore_lock.write(replace(restore, probation=None), revision)
     outcome = {"restore": bool(restore and restore.probation), "released": await holds.release(node.view)}
@@ -57,6 +62,17 @@ async def _withdraw(node: Host, ids: list[str]) -> dict[str, list[dict[str, str]
         "lost": [_describe(invoice) for each in found for invoice in each.left],
     }
     return {name: invoices for name, invoices in lists.items() if invoices}
+
+
+async def _review_gaps(node: Host, closes: bool) -> dict[str, list[dict[str, str]]]:
+    """Returns the minutes that stay marked, or whose marks it has ended, if there are any."""
+    if closes:
+        levels.require(node.view.level, "ending the marks of lost minutes", 8)
+    if node.view.level < 8 or node.closed:
+        return {}
+    found = await node.leaders.each(lambda each: ReviewGaps(each, closes), list[Range], CALL_S)
+    minutes = [{"from": format_minute(start), "to": format_minute(end)} for start, end in joined(chain(*found))]
+    return {"completed" if closes else "incomplete": minutes} if minutes else {}
 
 
 def _describe(invoice: Registered) -> dict[str, str]:

@@ -26,6 +26,7 @@ from kestrel.errors import Damaged, KestrelError, NotFound
 from kestrel.files.slices import in_slices
 from kestrel.serving.files import read_files
 from kestrel.storage.bucket import BucketTrouble
+from kestrel.timeline.records import WentBack
 from kestrel.words import plural
 
 if TYPE_CHECKING:
@@ -112,6 +113,8 @@ class BookRecorder(Recorder):
             return
         key = f"journal at {max(later.values())}"
         await holds.place(node.view, partition.number, key, _WENT_BACK)
+        if timeline.level >= 8:
+            await partition.propose(WentBack())
         if problems := " ".join(shortcomings([await take_back(node, partition, own, later)])):
             await holds.place(node.view, partition.number, f"{key}, in part", problems.rstrip("."))
 

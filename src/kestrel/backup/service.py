@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from kestrel.backup import adoption, confirming, export, lock, lost_invoices, recorder, recovering, restoring
+from kestrel.backup import adoption, confirming, export, gaps, lock, lost_invoices, recorder, recovering, restoring
 from kestrel.backup.host import Host
 
 
 def install(node: Host) -> None:
-    for part in export, adoption, lost_invoices, recorder, recovering, restoring, confirming:
+    for part in export, adoption, gaps, lost_invoices, recorder, recovering, restoring, confirming:
         part.install(node)
     if node.api is not None:
         lock.install(node.api, node.restore_lock)

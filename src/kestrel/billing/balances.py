@@ -83,11 +83,13 @@ class History(Struct, frozen=True):
     def of(cls, timeline: Timeline, blocks: Sequence[FileRef] | None = None) -> "History":
         start, end = days.filed_until(timeline), timeline.exact_until
         if blocks is None:  # `uncounted` has the minutes of the others.
-            visible = visible_blocks(timeline, timeline.kept if timeline.lost else start, end)
+            visible = visible_blocks(timeline, timeline.kept if timeline.has_gone_back else start, end)
             blocks = [each for each in visible if timeline.holds([each.name])]
         first = start if timeline.carried_from is None else timeline.carried_from
         schedule = outline(timeline.schedule, 0, END_OF_TIME)
-        return cls(blocks, schedule, start, end, first, _after_loss(timeline, schedule) if timeline.lost else None)
+        return cls(
+            blocks, schedule, start, end, first, _after_loss(timeline, schedule) if timeline.has_gone_back else None
+        )
 
     def first_unkept(self, tariff: Tariff) -> int:
         """The first minute that can be billed, and whose outcome is not in the books."""
@@ -120,6 +122,7 @@ def _after_loss(timeline: Timeline, schedule: Schedule) -> Timeline:
         kept=timeline.kept,
         schedule=[*schedule],
         lost=[*timeline.lost],
+        went_back_at=timeline.went_back_at,
     )
 
 

@@ -174,7 +174,7 @@ def draft(
         heading = len(issued) + len(drafts) + 1, *charge.period, month, timeline.time, rates.currency, f"{total:f}"
         charged = timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others
         periods = [each.period for each in (charge, *adjustments)]
-        incomplete = tuple(joined(part for period in periods for part in timeline.incomplete_in(*period)))
+        incomplete = tuple(joined(part for period in periods for part in timeline.marked_in(*period)))
         invoice = Invoice(*heading, *charged, last.table, subject.by, incomplete=incomplete)
         changes = caps.changes if caps else 0
         return replace(invoice, credits=credited, budget_changes=changes, last_restated=subject.last_restated)

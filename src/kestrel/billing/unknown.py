@@ -16,8 +16,8 @@ _Price = tuple[object, ...]
 
 
 def may_have_lost(timeline: Timeline, invoice: Positioned) -> bool:
-    """Whether the log that the invoice counted has lost records since."""
-    return timeline.has_lost(invoice.position)
+    """Whether the log may have lost records that the invoice counted."""
+    return timeline.has_lost(invoice.position) or invoice.issued_at <= timeline.went_back_at
 
 
 def stays_as_billed(
@@ -29,7 +29,7 @@ def stays_as_billed(
     only for a while. A replay can be repeated, but not for minutes that have expired.
     """
     invoice, last = account[-1]
-    if timeline.lost and _has_older_epochs(count.epochs, last.epochs, expired_until(timeline)):
+    if timeline.has_gone_back and _has_older_epochs(count.epochs, last.epochs, expired_until(timeline)):
         return True
     return may_have_lost(timeline, invoice) and _lacks_events(tariff, account, count, recount)
 

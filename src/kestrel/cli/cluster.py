@@ -77,6 +77,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     confirm.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting for replays (default 24h)")
     withdrawn = "lost invoices that you have taken back from their advertisers, or `all`"
     confirm.add_argument("--withdrawn", nargs="+", default=[], metavar="INVOICE", help=withdrawn)
+    complete = "all lost events have been sent again, so their minutes are no longer incomplete"
+    confirm.add_argument("--complete", action="store_true", help=complete)
     configure.add_arguments(actions.add_parser("set", help="change retention or lateness; a cut can't be undone"))
     for action in actions.choices.values():
         options.add_cluster(action, json=False)
@@ -269,7 +271,7 @@ def _accept_loss(client: Client, args: argparse.Namespace) -> None:
 
 def _confirm(client: Client, args: argparse.Namespace) -> None:
     def obstacle() -> str:
-        body = {"withdrawn": args.withdrawn} if args.withdrawn else None
+        body = {name: value for name in ("withdrawn", "complete") if (value := getattr(args, name))} or None
         answer = client.call("POST", "/v1/confirm", body, silence=_ACCEPT_S)
         if answer["restore"]:
             say("The restore is confirmed. Invoices, retention and the old tokens work again.")
@@ -284,6 +286,12 @@ def _confirm(client: Client, args: argparse.Namespace) -> None:
                 )
         if answer.get("lost"):
             note("Their advertisers get no other invoices. Issue each again, oldest first, or pass it to --withdrawn.")
+        for each in answer.get("completed", ()):
+            say("The minutes from {from} to {to} are no longer marked for lost events.".format(**each))
+        for each in answer.get("incomplete", ()):
+            say("The minutes from {from} to {to} may lack events, and are marked incomplete.".format(**each))
+        if answer.get("incomplete"):
+            say("Once all their events have been sent again, run `kestrel cluster confirm --complete`.")
         if unknown := {*args.withdrawn} - {"all", *(each["id"] for each in answer.get("withdrawn", ()))}:
             raise NotFound(f"{min(unknown)} is not a lost invoice, or has been withdrawn already")
         if not any(answer.values()):

@@ -421,9 +421,10 @@ OPERATIONS = {
         record(
             restore=FLAG,
             released=array(record(partition=COUNT, key=TEXT, cause=TEXT)),
-            optional=dict.fromkeys(("withdrawn", "lost"), array(_LOST_INVOICE)),
+            optional=dict.fromkeys(("withdrawn", "lost"), array(_LOST_INVOICE))
+            | dict.fromkeys(("incomplete", "completed"), array(record({"from": TIME, "to": TIME}))),
         ),
-        body=record(optional={"withdrawn": array(TEXT)}),
+        body=record(optional={"withdrawn": array(TEXT), "complete": FLAG}),
         needs_body=False,
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),

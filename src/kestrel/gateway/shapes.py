@@ -151,7 +151,7 @@ SCHEMAS: dict[str, Schema] = {
         optional={
             "cause": said(choice("close", "amendment", "epoch"), "Why an exact minute last changed."),
             "through": said(COUNT, "An exact minute equals a recount of the log up to this position."),
-            "incomplete": said(FLAG, "An accepted loss of records may have left its counts too low."),
+            "incomplete": said(FLAG, "A restore or an accepted loss of records may have left its counts too low."),
             "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
             "versions": said(array(COUNT), "With `all`: each partition's version. The same list has the same counts."),
             "other": said(ref("Tally"), "With `top` or `view`: the sum of all that is not listed."),
@@ -342,7 +342,7 @@ SCHEMAS: dict[str, Schema] = {
             ),
             "credits": said(array(record(_CREDIT)), "They are subtracted from the total."),
             "other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY)),
-            "incomplete": said(array(record(_RANGE)), "Where an accepted loss may have left its counts too low."),
+            "incomplete": said(array(record(_RANGE)), "Where a restore or a loss may have left its counts too low."),
             "recountable": said(FLAG, "False if raw records of its period had expired when it was issued."),
         },
         advertiser=TEXT,

@@ -40,7 +40,8 @@ from kestrel.partition.witness import Witnessing
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
-from kestrel.timeline.records import Record, encode_record, readable
+from kestrel.timeline.records import LossNoted, Record, encode_record, readable
+from kestrel.timeline.stripes import is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
@@ -374,11 +375,17 @@ class Shard(ABC):
         """Only a leader that serves is sent events."""
         return self.leading
 
+    def _due_before_serving(self) -> Record | None:
+        """A log must reach the cluster's level, and note an accepted loss, before any window turns exact."""
+        timeline = self.timeline
+        if timeline.level < self.node.view.level:
+            return level_record(timeline, self.node.view.level)
+        is_unnoted = timeline.level >= 8 and timeline.noted_loss < self.lost_until
+        return LossNoted(self.lost_until) if is_unnoted and not is_stripe(self.number) else None
+
     def _serve(self, leader: Leader, now: Now) -> None:
-        """A log that is below the cluster's level gets one record first, which raises it."""
         term = self.replica.route.term
-        if self.timeline.level < self.node.view.level:
-            record = level_record(self.timeline, self.node.view.level)
+        if record := self._due_before_serving():
             self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
             self.node.replication.wake(self)
         elif self.fold:

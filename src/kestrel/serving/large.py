@@ -74,7 +74,7 @@ def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[Pi
     labels = map(amended, labels_of(captured.timeline, query.edges, query.rollup), chain(marks, repeat(Bucket())))
     windows, tag = zip(labels, counts, strict=True), Tag()
     if csv:
-        marked = bool(captured.timeline.incomplete_in(query.edges[0], query.edges[-1]))
+        marked = bool(captured.timeline.marked_in(query.edges[0], query.edges[-1]))
         rows = (render.csv_rows(query.advertiser, [window], marked, table) for window in windows)
         texts: Iterator[bytes] = chain([render.csv_opening(table)], rows)
     else:

@@ -17,7 +17,7 @@ def label_cuts(timeline: Timeline) -> list[int]:
             *(closing.until for closing in timeline.closings),
             *(span.start for span in timeline.spans),
             *(first for first, _ in timeline.schedule),
-            *chain.from_iterable(timeline.incomplete),
+            *chain(*timeline.incomplete, *timeline.gaps),
         ]
     )
 

@@ -178,7 +178,7 @@ def label_rollup(timeline: Timeline, start: int, end: int, mark: Amendment = NOT
 
 
 def _with_losses(timeline: Timeline, label: Label) -> Label:
-    is_incomplete = timeline.incomplete and timeline.incomplete_in(label.start, label.end)
+    is_incomplete = (timeline.incomplete or timeline.gaps) and timeline.marked_in(label.start, label.end)
     return replace(label, incomplete=True) if is_incomplete else label
 
 

@@ -159,6 +159,12 @@ class Prefix(Struct):
     forfeits: Annotated[list[Forfeit], levels.Since(8)] = []
     unlisted: Annotated[bytes, levels.Since(8)] = b""
     """Those that `advertisers` has had no room for, as `unlisted.py` keeps them."""
+    gaps: Annotated[list[Range], levels.Since(8)] = []
+    """The minutes whose live events a restore or an accepted loss of a log took, unless they were sent again."""
+    noted_loss: Annotated[int, levels.Since(8)] = 0
+    """`gaps` allows for the accepted losses of the positions up to this one."""
+    went_back_at: Annotated[int, levels.Since(8)] = 0
+    """The log time at which a return to snapshots was last found. Such a return skips no positions."""
 
     @property
     def table(self) -> FileTable:
@@ -301,6 +307,15 @@ class Prefix(Struct):
 
     def incomplete_in(self, start: int, end: int) -> list[Range]:
         return inside(self.incomplete, start, end)
+
+    def marked_in(self, start: int, end: int) -> list[Range]:
+        """The minutes that windows and invoices show as `incomplete`, for a lost file or for a lost stretch of log."""
+        return joined(inside([*self.incomplete, *self.gaps], start, end))
+
+    @property
+    def has_gone_back(self) -> bool:
+        """Whether any earlier answer may have counted records that this log lacks."""
+        return bool(self.lost or self.went_back_at)
 
     def counted_ranges(self, start: int, end: int) -> list[Range]:
         """The parts of the range in which exact windows may have counts, or have lost them."""

@@ -38,6 +38,23 @@ class Begun(_Record, frozen=True):
     forfeits: int
 
 
+@levels.since(8)
+class LossNoted(_Record, frozen=True):
+    """An operator accepted the loss of this log's positions up to `resume`. A leader logs it before it serves."""
+
+    resume: int
+
+
+@levels.since(8)
+class WentBack(_Record, frozen=True):
+    """The bucket's journal has shown that this log went back to a snapshot."""
+
+
+@levels.since(8)
+class GapsClosed(_Record, frozen=True):
+    """An operator says that all events of the timeline's `gaps` have been sent again."""
+
+
 class Cutover(_Record, frozen=True):
     """The slow path archived the positions (after, through], counted the late ones, and closed what had closed."""
 
@@ -450,7 +467,7 @@ _StripeRecord = Gathered | Announced | Passed | Recounted | SealedStripes | Adop
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | ExemptLogged | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
-_LossRecord = Missing | Found | AcceptLoss | Backfill | Relisted
+_LossRecord = Missing | Found | AcceptLoss | Backfill | Relisted | LossNoted | WentBack | GapsClosed
 _RetentionRecord = Configure | Expire
 _BackupRecord = Exported | Receive | Restore
 Record = (

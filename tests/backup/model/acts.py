@@ -200,6 +200,10 @@ async def confirm(cluster, *withdrawn):
     return await cluster.call("POST", "/v1/confirm", {"withdrawn": withdrawn} if withdrawn else None)
 
 
+async def confirm_complete(cluster):
+    return await cluster.call("POST", "/v1/confirm", {"complete": True})
+
+
 async def revoke(cluster, token):
     await insist(lambda: cluster.node.view.revoke(token))
 

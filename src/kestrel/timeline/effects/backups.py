@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from kestrel.timeline import checkpoint, records
 from kestrel.timeline.effects.common import add_files, drop_files
+from kestrel.timeline.effects.gaps import add_gap
 from kestrel.timeline.effects.stripes import end_stripes, recount_all
 from kestrel.timeline.effects.upgrades import raise_level
 from kestrel.timeline.prefix import EXPORTS, Closing, Prefix
@@ -46,6 +47,9 @@ def restore(timeline: Prefix, record: records.Restore) -> bool:
         recount_all(backup)
     backup.spread.runs, backup.spread.serials = [], max(backup.spread.serials, timeline.spread.serials)
     raise_level(backup, records.Level(timeline.level, timeline.settings.comparing_salt))
+    if backup.level >= 8:
+        backup.noted_loss = timeline.position
+        add_gap(backup)
     for name in timeline.__struct_fields__:
         setattr(timeline, name, getattr(backup, name))
     return True

@@ -33,6 +33,13 @@ def mark_span(timeline: Prefix, start: int, end: int, through: int, cause: str) 
         note_revision(timeline, (first for first, _ in timeline.counted_ranges(start, end)))
 
 
+def restate(timeline: Prefix, start: int, end: int) -> None:
+    """Gives the exact windows among these minutes a new version, for a change of their marks."""
+    for span in [span for span in timeline.spans if span.start < end and start < span.end]:
+        mark_span(timeline, max(span.start, start), min(span.end, end), span.through, "amendment")
+    timeline.switched = timeline.position
+
+
 def note_revision(timeline: Prefix, minutes: Iterable[int]) -> None:
     if (first := min(minutes, default=None)) is not None:
         timeline.revisions = with_revision(timeline.revisions, timeline.position, first)

@@ -8,7 +8,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, GivenUpBlock, Range, inside, joined, outside
 from kestrel.timeline.effects.catalog import rewrite
-from kestrel.timeline.effects.common import add_files, drop_files, mark_span
+from kestrel.timeline.effects.common import add_files, drop_files, mark_span, restate
 from kestrel.timeline.effects.exemptions import note_late
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.lists import absence_of
@@ -110,9 +110,7 @@ def mark_lost_events(timeline: Prefix, absence: Absence) -> None:
     """Events that wait for an archive which was given up will never be counted."""
     if absence.held and absence.frozen:
         timeline.incomplete = joined([*timeline.incomplete, (absence.start, absence.end)])
-        for span in [span for span in timeline.spans if absence.overlaps(span.start, span.end)]:
-            mark_span(timeline, max(span.start, absence.start), min(span.end, absence.end), span.through, "amendment")
-        timeline.switched = timeline.position
+        restate(timeline, absence.start, absence.end)
 
 
 def mark_later_losses(timeline: Prefix, names: Iterable[str]) -> None:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline import histories, records
 from kestrel.timeline.effects.exemptions import exempt_from
+from kestrel.timeline.effects.gaps import add_gap
 from kestrel.timeline.prefix import Closing, Prefix
 from kestrel.timeline.stripes import (
     ENDED_STRIPES,
@@ -31,6 +32,8 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
         stripe = seat.stripe
         if stretch.lost:
             _give_up_cursors(timeline, seat, stretch.lost[0][0])
+            if stretch.broken and stretch.is_trusted:
+                add_gap(timeline)
         exempt_from(timeline, position, stretch.exempt)
         position += stretch.events
         if stretch.broken and not stripe.broken:
