@@ -26,7 +26,17 @@ One check of leadership at each comparison.
 
 `tests/backup/test_recording.py`
 
+## Two more parts
+
+The abandoned positions were not marked as lost, so the next invoice credited billed events that nobody sent again. They can't be marked, since the log has used them again.
+So the leader logs `WentBack`, and every period that was billed before that time is compared with its bill, as after any loss (bug 2285). That needs level 8.
+
+Revocations were not taken back, so a revoked token worked again. The metadata store never drops a revocation. So at each comparison the first partition's leader now revokes whatever only the journal has.
+
+The tests are the last two in `tests/backup/test_gaps.py`.
+
 ## What remains
 
-No invoice waits for the bucket, so one can be issued before the first comparison. If the log has passed the abandoned version by then, nothing notices.
-The abandoned positions are not marked as lost, so the next invoice credits billed events that nobody sends again. Later epochs, settings and revocations are not taken back.
+No invoice waits for the bucket, so one can be issued before the first comparison. If the log has passed the abandoned version by then, nothing notices. A revoked token works until that comparison.
+
+Later epochs and settings are not taken back: `tests/known_bugs/test_2226_return_to_snapshots.py`. The hold tells the operator to repeat them. Nor are retired secrets.

@@ -24,6 +24,15 @@ Disks keep expired history until the operator confirms.
 
 `tests/backup/test_simulated.py`
 
+## Without a bucket
+
+Nothing was held there, so a repeated cut could drop counts before the operator had set the lost first rates again. Their invoice then got 410.
+
+Now a leader looks once after each accepted loss, before anything expires. If the latest cut would drop counts that the log still has, it places a hold, which status shows and `kestrel cluster confirm` releases.
+Holding after every loss was not built: it would stop invoices and retention in partitions that have nothing to lose by a cut.
+
+`test_a_cut_waits_for_the_replays_that_a_log_must_repeat` repeats such a cut, so it now releases the hold first. The new test is the one before it.
+
 ## What remains
 
-Without a bucket nothing is held, so a repeated cut can drop counts before the operator has set the lost first rates again. Their invoice then gets 410.
+Ordinary expiry is not held. It drops one minute of counts each minute for an advertiser whose first rates are lost, until they are set again.

@@ -118,3 +118,11 @@ async def test_billed_events_are_not_refunded_after_a_return_to_snapshots(site):
     assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
     await acts.send(cluster, later + clicks("late", 3, LONG_AGO[0]))
     assert (await acts.invoice(cluster, (acts.days_ago(9), acts.days_ago(8))))["total"] == "3.00"
+
+
+@simulated
+async def test_a_revoked_token_stays_revoked_after_a_return_to_snapshots(site):
+    """Bug 2226."""
+    async with undone_by_snapshots(cluster := await with_history(site, archive=True)):
+        await acts.revoke(cluster, token := "b" * 16)
+    assert token in cluster.node.view.revoked

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, patch
 import pytest
 from msgspec.structs import replace
 
+from kestrel.cluster import holds
 from kestrel.cluster.journal_lag import AskJournalLag
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs import creating, orders
@@ -291,6 +292,24 @@ async def test_nothing_expires_before_the_lost_rates_are_back(site):
 
 
 @simulated
+async def test_without_a_bucket_a_repeated_cut_waits_for_the_operator(site):
+    """Bug 2227. A later cut does not."""
+    cluster = await site.start("old", acts.NOW_MS)
+    await acts.send(cluster, clicks("old", 1000, LONG_AGO[0]) + clicks("newer", 5, days_ago(50)))
+    left = acts.snapshot(cluster)
+    await acts.set_rates(cluster, 1)
+    await acts.set_retention(cluster, 60 * DAY_MS)
+    await acts.lose_disks(cluster, left=left)
+    await asyncio.sleep(10)
+    await acts.set_rates(cluster, 1)
+    assert (await acts.confirm(cluster))["released"]
+    await until(lambda: cluster.timeline.floor > LONG_AGO[1])
+    assert (await acts.invoice(cluster, LONG_AGO))["total"] == "1000.00"
+    await acts.set_retention(cluster, 30 * DAY_MS)
+    await until(lambda: cluster.timeline.floor > days_ago(40))
+
+
+@simulated
 async def test_a_cut_waits_for_the_replays_that_a_log_must_repeat(site):
     """Bug 2228."""
     left = acts.snapshot(cluster := await with_history(site))
@@ -299,6 +318,8 @@ async def test_a_cut_waits_for_the_replays_that_a_log_must_repeat(site):
     await acts.block(cluster, ["farm"], LONG_AGO[0])
     await acts.set_retention(cluster, 60 * DAY_MS)
     await acts.lose_disks(cluster, left=left)
+    await until(lambda: holds.known(cluster.node.view))
+    await holds.release(cluster.node.view)  # `confirm` would itself wait for the replays.
     await until(lambda: cluster.timeline.floor > LONG_AGO[1] and cluster.timeline.has_finished(5, replays=True))
     assert (await acts.invoice(cluster, LONG_AGO))["total"] == "100.00"
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING
 
@@ -11,19 +12,22 @@ from kestrel.backup.journal import REQUESTS_AT_ONCE, Journal
 from kestrel.backup.merging import lists_named
 from kestrel.backup.recorder import Recorder
 from kestrel.backup.work import for_each
-from kestrel.cluster import changes
+from kestrel.cluster import changes, revocations
 from kestrel.cluster.records import REVOKED, SHARED
 from kestrel.counting.epoch import StoredList
 from kestrel.epochs import orders
 from kestrel.errors import Damaged
 from kestrel.files.slices import in_slices
 from kestrel.files.transfer import Urgency
+from kestrel.http.tokens import is_mark_of_restore
 from kestrel.meta import codec
 from kestrel.meta.store import Item
 from kestrel.words import plural
 
 if TYPE_CHECKING:
     from kestrel.partition.home import Home
+
+log = logging.getLogger(__name__)
 
 EXPIRED_KEPT_S = 7 * 86_400
 """For so long an order outlives its expiry, since a cut may have been a mistake that a restore is to undo."""
@@ -53,6 +57,24 @@ class OrderRecorder(Recorder):
         async for names in in_slices([*listed]):
             for name in names:
                 self._documents.setdefault(journal.key_in(name), {})[name] = listed[name].written
+        await self._take_back_revocations(node, own)
+
+    async def _take_back_revocations(self, node: Host, own: Journal) -> None:
+        """The metadata store never drops one, so it lacks one only if it has gone back, as to a snapshot."""
+        ids: set[str] = set()
+
+        async def read(name: str) -> None:
+            try:
+                content = await own.read_document(name)
+            except Damaged as error:  # It would never pass, and no later order would be recorded.
+                log.error("a revocation that the metadata store lacks can't be taken back: %s", error)
+            else:
+                ids.update(revocations.ids_in(Item(SHARED + journal.key_in(name), codec.wrap(content), 0)))
+
+        lacking = (key for key in self._documents if (SHARED + key).startswith(REVOKED))
+        names = [name for key in lacking if SHARED + key not in node.view.items for name in self._documents[key]]
+        await for_each(names, read, REQUESTS_AT_ONCE)
+        await node.view.revoke(*sorted(each for each in ids - node.view.revoked if not is_mark_of_restore(each)))
 
     def _lacking(self, node: Host, partition: Home) -> str:
         new = self._new(node).items()

@@ -17,7 +17,7 @@ from kestrel.meta import codec
 KEY = "holds"
 RELEASE = "Once the senders have caught up, and all orders, rates and credits are back, run `kestrel cluster confirm`"
 _REMEMBERED = 4096
-_JOURNAL_READ, _EPOCHS_REPEATED = "journal-read/", "epochs-repeated/"
+_JOURNAL_READ, _EPOCHS_REPEATED, _CUT_REVIEWED = "journal-read/", "epochs-repeated/", "cut-reviewed/"
 """For each partition, the `lost_until` of the last loss after which it has done that."""
 
 
@@ -99,6 +99,15 @@ async def has_read_journal(view: ClusterView, partition: int, lost_until: int) -
 async def note_journal_read(view: ClusterView, partition: int, lost_until: int) -> None:
     """So that later leaders need no bucket to change the books."""
     await _note_done(view, f"{_JOURNAL_READ}{partition}", lost_until)
+
+
+async def has_reviewed_cut(view: ClusterView, partition: int, lost_until: int) -> bool:
+    """Whether the partition has held any cut of retention that its last accepted loss makes it repeat."""
+    return await _is_done(view, f"{_CUT_REVIEWED}{partition}", lost_until)
+
+
+async def note_cut_reviewed(view: ClusterView, partition: int, lost_until: int) -> None:
+    await _note_done(view, f"{_CUT_REVIEWED}{partition}", lost_until)
 
 
 def is_repeating_epochs(view: ClusterView, partition: int, lost_until: int) -> bool:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from kestrel import levels
 from kestrel.backup import recording
+from kestrel.backup.repeated_cuts import hold_repeated_cut
 from kestrel.billing.advertisers import Census
 from kestrel.cluster import agencies, holds, layouts
 from kestrel.configure.leader import follow_settings
@@ -132,6 +133,7 @@ async def _sweep_agencies(sweeper: agencies.Sweeper, node: Node, partition: Home
 
 
 async def _expire(node: Node, partition: Home) -> bool:
+    await hold_repeated_cut(node, partition)
     if not await holds.may_expire(node.view, partition.number, partition.lost_until, bool(node.config.archive)):
         return False
     return await expire(node, partition, first_awaited(node.view, partition))
