@@ -14,7 +14,7 @@ from kestrel.backup.recorder import Recorder
 from kestrel.backup.recovering import recover_books, recover_lists, shortcomings, take_back
 from kestrel.backup.work import for_each
 from kestrel.billing import decisions
-from kestrel.billing.books import SHARED, View
+from kestrel.billing.books import SHARED, View, books_of
 from kestrel.billing.decisions import Digests
 from kestrel.billing.leader import lane_of
 from kestrel.cluster import changes, holds
@@ -24,6 +24,7 @@ from kestrel.epochs.catching_up import first_missed
 from kestrel.epochs.describing import all_orders
 from kestrel.errors import Damaged, KestrelError, NotFound
 from kestrel.files.slices import in_slices
+from kestrel.limits import KIB
 from kestrel.serving.files import read_files
 from kestrel.storage.bucket import BucketTrouble
 from kestrel.timeline.records import WentBack
@@ -33,11 +34,13 @@ if TYPE_CHECKING:
     from kestrel.partition.home import Home
 
 ADVERTISERS_IN_ROUND = 64
+_SHARING_BOOKS, _SHARING_BYTES = 16, 64 * KIB
+"""So many books, each of at most this size, share a job of the worker that dashboards wait for."""
 _TAKEN_BACK = "it has taken lost rates or invoices back from the bucket, and may still lack their events and epochs."
 
 _WENT_BACK = (
     "the bucket's journal has rates or invoices that its log never had, so its disks have gone back, as to snapshots. "
-    "It takes those back, and may still lack their events, epochs, settings and revocations"
+    "It takes those back, and may still lack their events, epochs and settings"
 )
 
 
@@ -151,19 +154,11 @@ class BookRecorder(Recorder):
     async def _record_some(self, node: Host, partition: Home, own: Journal, some: Sequence[View]) -> None:
         """Advertisers share equal entries. Each is written once, as a store may take one write a second to a key."""
         number, entries = partition.number, self._listed.entries
-        wanted: dict[str, Digests] = {}
-        writers: dict[str, str] = {}
-        """By digest, the advertiser whose books a missing entry is taken from."""
 
-        async def plan(books: View) -> None:
+        async def finish_if_whole(books: View) -> None:
             self._failed.pop(books.advertiser, None)
             if await self._is_whole(own, number, books):
                 await self._finish(partition, own, books)
-                return
-            with self._noting_failure(books.advertiser):
-                job = lane_of(partition, books.advertiser), books.volumes, decisions.read_digests, books
-                wanted[books.advertiser] = digests = await read_files(node, partition, *job)
-                writers.update(dict.fromkeys({*digests.values()} - entries, books.advertiser))
 
         async def write_entries(books: View) -> None:
             digests = wanted.get(books.advertiser, {})
@@ -176,8 +171,30 @@ class BookRecorder(Recorder):
                 await own.write_contents(number, Contents(books.advertiser, digests), books.version)
                 await self._finish(partition, own, books)
 
-        for step in plan, write_entries, write_contents:
-            await for_each(some, step, REQUESTS_AT_ONCE)
+        await for_each(some, finish_if_whole, REQUESTS_AT_ONCE)
+        unrecorded = [books for books in some if self._recorded.get(books.advertiser) != books.version]
+        wanted = await self._read_digests(node, partition, unrecorded)
+        # By digest, the advertiser whose books a missing entry is taken from.
+        writers = {each: name for name, digests in wanted.items() for each in {*digests.values()} - entries}
+        for step in write_entries, write_contents:
+            await for_each(unrecorded, step, REQUESTS_AT_ONCE)
+
+    async def _read_digests(self, node: Host, partition: Home, some: Sequence[View]) -> dict[str, Digests]:
+        """Small books share a job, which costs the loop more than its work. Others, and any after a failure, don't."""
+        found: dict[str, Digests] = {}
+
+        async def read(books: View) -> None:
+            with self._noting_failure(books.advertiser):
+                job = lane_of(partition, books.advertiser), books.volumes, decisions.read_digests, books
+                found[books.advertiser] = await read_files(node, partition, *job)
+
+        small = [books for books in some if books_of(partition.timeline, books.advertiser).size <= _SHARING_BYTES]
+        async for group in in_slices(small, _SHARING_BOOKS):
+            with contextlib.suppress(KestrelError):
+                volumes = [volume for books in group for volume in books.volumes]
+                found |= await read_files(node, partition, "read", volumes, decisions.read_digests_of_all, group)
+        await for_each([books for books in some if books.advertiser not in found], read, REQUESTS_AT_ONCE)
+        return found
 
     @contextlib.contextmanager
     def _noting_failure(self, advertiser: str) -> Iterator[None]:

@@ -1,7 +1,7 @@
 """The entries of the books that no recount can give again, so that a bucket can keep them. It runs in a worker."""
 
 import hashlib
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -30,6 +30,10 @@ def digest_of(value: bytes) -> str:
 
 def read_digests(store: FileStore, books: View) -> Digests:
     return {key: digest_of(value) for kind in KINDS for key, value in books.entries(store, kind).items()}
+
+
+def read_digests_of_all(store: FileStore, some: Sequence[View]) -> dict[str, Digests]:
+    return {books.advertiser: read_digests(store, books) for books in some}
 
 
 def read_values(store: FileStore, books: View, wanted: Set[str]) -> dict[str, bytes]:

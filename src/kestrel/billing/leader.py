@@ -189,7 +189,7 @@ class Clerk:
         self._node, self._outbox = node, outbox
         self._writers: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """One writer at a time for each advertiser, so that they don't void each other's work."""
-        self._registers = {number: register.Writer(number) for number in range(node.view.settings.partitions)}
+        self._register = register.Writer()
 
     async def get_rates(self, request: GetRates) -> Document:
         partition = await with_rates(self._node, request.partition, request.advertiser)
@@ -288,13 +288,13 @@ class Clerk:
                 return None
             version = books_of(partition.timeline, request.advertiser).version
             booked = [replace(each, version=version) for each in drafted]
-            self._registers[partition.number].add(self._node.view.meta, booked)
+            self._register.add(self._node.view.meta, partition.number, booked)
             return booking if booking.answer else None
 
         booking = await self._write(request.advertiser, attempt)
         if not booking.is_dry_run:
             await partition.witness.cover(books_of(partition.timeline, request.advertiser).version)
-            await self._registers[partition.number].finish(self._node.view.meta, request.advertiser)
+            await self._register.finish(self._node.view.meta, request.advertiser)
         return self._outbox.offer(request.advertiser, booking.answer or [])
 
     async def list_invoices(self, request: ListInvoices) -> Document:
@@ -375,7 +375,7 @@ class Clerk:
         """An earlier leader may have ended between booking an invoice and registering it."""
         if books_of(partition.timeline, advertiser).version < partition.replica.route.start:
             invoices = await self._read(partition, advertiser, register.read_latest)
-            self._registers[partition.number].add(self._node.view.meta, invoices, awaited=False)
+            self._register.add(self._node.view.meta, partition.number, invoices, awaited=False)
 
     async def _require_not_billed(self, partition: Home, advertiser: str, drafted: list[register.Registered]) -> None:
         if partition.timeline.lost:

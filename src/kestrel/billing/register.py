@@ -107,19 +107,18 @@ def check_not_billed(drafted: Sequence[Registered], lost: Sequence[Registered]) 
 
 
 class Writer:
-    """One partition's. Invoices that are issued together share a write, or its failure."""
+    """One node's. Invoices that are issued together share a write, or its failure."""
 
-    def __init__(self, partition: int) -> None:
-        self._partition = partition
+    def __init__(self) -> None:
         self._unwritten: dict[str, bytes] = {}
         self._awaited: dict[str, str] = {}
         """By key, the advertisers of those that must be written before a client is answered."""
         self._writing: asyncio.Future[None] | None = None
 
-    def add(self, meta: MetaStore, invoices: Iterable[Registered], awaited: bool = True) -> None:
+    def add(self, meta: MetaStore, partition: int, invoices: Iterable[Registered], awaited: bool = True) -> None:
         """Begins to write them. What fails is written with the next."""
         for each in invoices:
-            self._unwritten[key := key_of(self._partition, each)] = codec.encode(each)
+            self._unwritten[key := key_of(partition, each)] = codec.encode(each)
             if awaited:
                 self._awaited[key] = each.advertiser
         self._begin(meta)

@@ -134,6 +134,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         sources={},
         advertisers={},
         unlisted=b"",
+        histories=[],
         revisions=[],
     )
 
