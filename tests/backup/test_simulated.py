@@ -138,6 +138,25 @@ async def test_the_journal_lets_an_expired_order_go_after_a_week(site, moves):
 
 
 @simulated
+async def test_a_former_bucket_keeps_an_order_for_a_week_after_a_cut_that_came_before_the_move(site):
+    """Bug 2460. Only that bucket has the whole order."""
+    old = await with_history(site, archive=True)
+    for publisher in "private", "other", "another":
+        await acts.block(old, [publisher])
+    await acts.stand_still(old, DAY_MS)
+    await acts.set_retention(old, 2 * MINUTE_MS)
+    await until(lambda: orders.known(old.node.view, 2).expired)
+    await asyncio.sleep(1)
+    old.crash_all()
+    old.config.archive, old.config.moved_from = "s3://another", old.config.archive
+    for days, is_kept in (1, True), (8, False):
+        await acts.stand_still(old, days * DAY_MS)
+        assert await old.ask(AskJournalLag(0, 0.0)) == []
+        await asyncio.sleep(1)
+        assert any(b"private" in each for each in site.objects.contents.values()) == is_kept
+
+
+@simulated
 async def test_the_live_minutes_of_a_paused_replay_are_not_billed_under_the_old_rules(site):
     """Bug 2033."""
     backup = await acts.back_up(old := await with_history(site))

@@ -118,19 +118,13 @@ class OrderRecorder(Recorder):
             self._named[name] = lists_named(order)
             if order.expired and now_s < present[name] + EXPIRED_KEPT_S:
                 for each in others:
-                    await self._note_lists(own, each)
+                    if each not in self._named:
+                        self._named[each] = await _lists_in(own, each)
                 return
         await own.bucket.delete(others)
         for each in others:
             del present[each]
             self._named.pop(each, None)
-
-    async def _note_lists(self, own: Journal, name: str) -> None:
-        if name not in self._named:
-            try:
-                self._named[name] = lists_named(orders.decode(await own.read_document(name)))
-            except Damaged:  # No restore can use it.
-                self._named[name] = set()
 
     async def _record_lists(self, node: Host, partition: Home, own: Journal) -> None:
         named = {journal.list_object(each).name: each for lists in self._named.values() for each in lists}
@@ -146,16 +140,21 @@ class OrderRecorder(Recorder):
             return
         await ownership.review()
         former = Journal(node.config.moved_from, node.view.cluster.id)
-        named = {journal.list_object(each).name for lists in self._named.values() for each in lists}
-        await former.bucket.delete(sorted(await former.lists() - named))
+        needed = {each for lists in self._named.values() for each in lists}
+        week_ago_s = partition.timeline.time / 1000 - EXPIRED_KEPT_S
         async for names in in_slices([*await former.documents()], orders.AT_ONCE):
-            await former.bucket.delete([name for name in names if self._is_only_a_stub(node, journal.key_in(name))])
+            emptied = {name: at for name in names if (at := self._emptied_at(node, journal.key_in(name))) is not None}
+            await former.bucket.delete([name for name, at in emptied.items() if at <= week_ago_s])
+            for name in (name for name, at in emptied.items() if at > week_ago_s):
+                needed |= await _lists_in(former, name)
+        await former.bucket.delete(sorted(await former.lists() - {journal.list_object(each).name for each in needed}))
 
-    def _is_only_a_stub(self, node: Host, key: str) -> bool:
-        if not key.startswith(orders.PREFIX) or len(self._documents.get(key, ())) != 1:
-            return False
+    def _emptied_at(self, node: Host, key: str) -> float | None:
+        """When the present journal got the stub of an expired order, if it has nothing else of that order."""
+        if not key.startswith(orders.PREFIX) or len(present := self._documents.get(key, {})) != 1:
+            return None
         order = orders.known(node.view, int(key.removeprefix(orders.PREFIX)))
-        return order is not None and order.expired
+        return max(present.values()) if order is not None and order.expired else None
 
     async def _write_list(self, node: Host, partition: Home, own: Journal, stored: StoredList) -> None:
         if not partition.timeline.holds([stored.name]):
@@ -170,3 +169,10 @@ class OrderRecorder(Recorder):
         file, target = partition.timeline.files[stored.name], journal.list_object(stored)
         await own.bucket.put(target, chunks())
         self._lists.add(target.name)
+
+
+async def _lists_in(where: Journal, name: str) -> set[StoredList]:
+    try:
+        return lists_named(orders.decode(await where.read_document(name)))
+    except Damaged:  # No restore can use it.
+        return set()
