@@ -40,7 +40,7 @@ These were considered and not built:
 - Marking all of retention. That would be true, since late events can lie anywhere, but it would tell readers nothing.
 - Deciding by the marks which periods stay as billed. A period would then get no adjustment until the operator's word, and one that lost an import would be refunded.
 
-It cost three kinds of record and three fields at level 8, and one more commit in the takeover after an accepted loss. The tests are in `tests/backup/test_gaps.py`.
+It cost three kinds of record and three fields at level 8, and one more commit in the takeover after an accepted loss. The tests are in `tests/backup/test_gaps.py` and `tests/simulator/test_gaps_of_stripes.py`.
 
 ## What remains
 
