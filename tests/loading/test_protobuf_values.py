@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from google.protobuf.message import DecodeError
 
 from kestrel.loading import protobuf
 from kestrel.loading.cleaning import Spelling
@@ -45,3 +46,14 @@ def test_unset_fields_are_found_beside_an_any_of_an_unknown_type(proto):
     click.free["price"] = 0
     sent, unset = ["price", "free.price", "parts.0.price", "named.a.price"], ["cost", "parts.1.price", "named.b.price"]
     assert [key for key in (*sent, *unset) if has_key(protobuf.on_the_wire(click), key)] == sent
+
+
+@pytest.mark.parametrize("size", [0, 1, 127, 128, 20_000])
+def test_messages_read_together_as_they_do_alone(proto, size):
+    parse = protobuf.plain_parser(*proto)
+    click = type(parse(b""))(id=b"x" * size).SerializeToString()
+    together = protobuf.read(parse, b"", messages := [click, b"", click])
+    alone = [protobuf.read(parse, b"", [each])[0] for each in messages]
+    assert [*map(Formats()._with_texts, together, "...")] == [*map(Formats()._with_texts, alone, "...")]
+    with pytest.raises(DecodeError):
+        protobuf.read(parse, b"", [click + b"\x0a\x02", b"", click])

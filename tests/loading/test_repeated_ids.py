@@ -220,7 +220,9 @@ def test_a_sorted_file_is_recognized_in_a_pipe(load, is_piped):
     assert "was imported with --tz UTC" in send(is_piped[1], -1, "+00:07").stderr and load.clicks == 3
 
 
-def test_the_least_id_is_that_of_a_valid_row_in_any_part(tmp_path, small_pieces):
+@pytest.mark.parametrize("held", [3, 1000])
+def test_the_least_id_is_that_of_a_valid_row_in_any_part(tmp_path, small_pieces, monkeypatch, held):
+    monkeypatch.setattr("kestrel.loading.source.HELD_PARTS", held)
     numbers = random.Random(1).sample(range(100, 200), 100)
     rows = [{"ref": f" {n}", "type": "click" if n > 102 else "flawed", "time": "2027-01-04 12:00"} for n in numbers]
     (tmp_path / "a.csv").write_text("ref,type,time\n" + "".join(",".join(row.values()) + "\n" for row in rows))
@@ -229,7 +231,10 @@ def test_the_least_id_is_that_of_a_valid_row_in_any_part(tmp_path, small_pieces)
     mapping = Mapping({"id": ("ref",)}, named, time=TimeFormat(None, "+01:00"), spelling=Spelling.CLEAN)
     for name in "a.csv", "a.ndjson":
         source = Source(str(tmp_path / name), Layout(), mapping)
-        assert source.least_row(next(source.parts())) == ("103", "a", "click", "c", 29_984_400)
+        first = next(parts := source.parts())
+        assert source.least_row(first) == ("103", "a", "click", "c", 29_984_400)
+        ids = [each for part in (first, *parts) for each in part.events().decoded().text("id").to_pylist()]
+        assert ids == [str(n) for n in numbers if n > 102]
 
 
 def test_a_sorted_file_is_recognized_when_its_day_and_month_are_swapped(start_cluster, tmp_path, monkeypatch, capsys):

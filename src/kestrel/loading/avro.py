@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from io import BytesIO
-from operator import add
+from itertools import chain
 from typing import Any
 
 import fastavro
@@ -48,7 +48,8 @@ def reader(schema: Schema) -> Callable[[Sequence[bytes]], Sequence[object]]:
         if len(messages) == 1:
             return [read_one(messages[0])]
         keys, opening, written = _keys(len(messages) + 1)
-        found = read_map(b"".join([opening, *map(add, written, [*messages, messages[0]]), b"\0"]))
+        entries = zip(written, [*messages, messages[0]], strict=True)
+        found = read_map(b"".join([opening, *chain.from_iterable(entries), b"\0"]))
         if [*found] != keys:
             raise ValueError("a message does not end where its value does")
         return [*found.values()][:-1]

@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import cache, partial
 from operator import itemgetter
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -38,19 +38,20 @@ class Formats:
         self._registry, self.may_be_binary = registry, bool(registry or proto)
         self._readers: dict[bytes, Reader | None] = {}
         """By frame, which is empty for messages without one. None stands for JSON."""
-        self._parsers: dict[bytes, Callable[[bytes], Any]] = {}
+        self.parsers: dict[bytes, Callable[[bytes], Any]] = {}
         """The same for Protobuf's own objects."""
         own = ((name, keys) for name, keys in (mapping or Mapping()).sources.items() if name in FIELDS)
         self._fields = {f".{key}{item}": name for name, keys in own for key in keys for item in ("", ".0")}
         """By path, the field that a value goes to."""
         if proto:
-            self._readers[b""] = self._protobuf_reader(b"", _protobuf().plain_parser(*proto))
+            self._readers[b""] = self._protobuf_reader(b"", _library("protobuf").plain_parser(*proto))
 
     async def decode(self, stretches: dict[Partition, Stretch]) -> Invalid | None:
         """Ends each stretch before a message whose schema can't be had, so that it stays uncommitted, and says why."""
         error: Invalid | None = None
         for key, stretch in stretches.items():
-            for index, value in enumerate(stretch.values):
+            is_known = all(frame[:1] != b"\0" for frame in {*map(_frame_of, stretch.values)} - self._readers.keys())
+            for index, value in enumerate(() if is_known else stretch.values):
                 if value[:FRAME_BYTES] in self._readers or value[:1] != b"\0":
                     continue
                 try:
@@ -74,8 +75,8 @@ class Formats:
     def is_unset(self, messages: Sequence[Any], index: int, key: str) -> bool:
         """Whether that one is a Protobuf message which leaves this key out."""
         value = messages[index].value()
-        parse = self._parsers.get(frame := b"" if value[0] else _frame_of(value))
-        return parse is not None and not has_key(_protobuf().on_the_wire(parse(value[len(frame) :])), key)
+        parse = self.parsers.get(frame := b"" if value[0] else _frame_of(value))
+        return parse is not None and not has_key(_library("protobuf").on_the_wire(parse(value[len(frame) :])), key)
 
     async def _learn(self, value: bytes, may_ask: bool) -> None:
         if self._registry is None:
@@ -143,27 +144,20 @@ class Formats:
 
     def _reader(self, frame: bytes, schema: Schema) -> Reader | None:
         if schema.kind == "AVRO":
-            _require("avro", "fastavro")
-            from kestrel.loading.avro import reader
-
-            return reader(schema)
+            return cast(Reader, _library("avro").reader(schema))
         if schema.kind == "PROTOBUF":
-            return self._protobuf_reader(frame, _protobuf().framed_parser(schema))
+            return self._protobuf_reader(frame, _library("protobuf").framed_parser(schema))
         if schema.kind != "JSON":
             raise Invalid(f"it is of the type {schema.kind!r}, and only Avro, Protobuf and JSON are known")
         return None
 
     def _protobuf_reader(self, frame: bytes, parse: Callable[[bytes], Any]) -> Reader:
-        self._parsers[frame] = parse
-        return partial(_protobuf().read, parse)
+        self.parsers[frame] = parse
+        return partial(_library("protobuf").read, parse, b"\0" if frame else b"")
 
 
 @cache
-def _protobuf() -> Any:
-    _require("protobuf", "grpc_tools")
-    return importlib.import_module("kestrel.loading.protobuf")
-
-
-def _require(extra: str, module: str) -> None:
-    if importlib.util.find_spec(module) is None:
+def _library(extra: str) -> Any:
+    if importlib.util.find_spec({"avro": "fastavro", "protobuf": "grpc_tools"}[extra]) is None:
         raise Invalid(f"this needs Kestrel's extra `{extra}`: install it, as in `pip install '.[kafka,{extra}]'`")
+    return importlib.import_module(f"kestrel.loading.{extra}")

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.loading.paths import has_key
-from kestrel.loading.rows import Events, layout_of, lines_of, mask_of
+from kestrel.loading.rows import Events, lines_of, mask_of, view_of
 from kestrel.loading.text import PIECE_CHARACTERS, Text
 
 _WRAPPING_KEYS = ("events", "data", "rows", "records", "items", "results")
@@ -34,7 +34,7 @@ def read_ndjson(text: Text) -> Iterator[Events]:
 
 def taken_apart(events: Events) -> Events:
     """Each object on a line of its own. They run together where files without a last line end were joined."""
-    if not re.search(_RUN_TOGETHER.encode(), layout_of(events.json)[1].data):
+    if not re.search(_RUN_TOGETHER.encode(), view_of(events.json)):
         return events
     groups = [_values(line) if re.search(_RUN_TOGETHER, line) else [line] for line in events.json.to_pylist()]
     lines = pa.array([value for group in groups for value in group], pa.string())

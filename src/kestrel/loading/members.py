@@ -22,6 +22,8 @@ from kestrel.loading.mapping import AGENT_AS_ONE_WORD, FIELDS, NAMES, Mapping
 from kestrel.loading.rows import Events, Integers, Rows, bytes_of, column_key, layout_of, mask_of
 
 _value = msgspec.json.Decoder(float_hook=Decimal).decode
+_PARSED = r"^[\[{]|^-0$|^-?[\d.]+[.eE][-+]?\d+$"
+"""JSON values whose text may differ from their spelling."""
 _unknown: "WeakKeyDictionary[Events, Members]" = WeakKeyDictionary()
 
 
@@ -77,6 +79,9 @@ def unknown_members(events: Events) -> "Members":
 
 def texts_at(events: Events, path: str) -> pa.Array:
     """One column of `to_rows`, also for the rows that it would reject."""
+    exact = Text.from_arrow(events.json).member(path).to_arrow()
+    if not pc.match_substring_regex(exact.fill_null("["), _PARSED).true_count:
+        return exact
     return _Reader().texts(path, _Reader().find(members_of(events.json), {path: path})[path])
 
 

@@ -45,7 +45,7 @@ from kestrel.loading.messages import texts_in, to_events
 from kestrel.loading.offsets import UNREADABLE_MESSAGES, Offsets
 from kestrel.loading.refused import Refused
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Events, Integers, Reject, bytes_of
+from kestrel.loading.rows import Events, Integers, Reject, view_of
 from kestrel.loading.wanted import SEARCHED_MESSAGES, Gate
 
 PILED_BYTES = 64 * MIB
@@ -112,7 +112,7 @@ class _Piece:
     """Events of one partition, which fit in one request."""
 
     span: _Span
-    ndjson: bytes
+    ndjson: memoryview
     stretch: Stretch
     sources: Integers
     """For each event, the index of its message in the stretch."""
@@ -307,7 +307,7 @@ class Relay:
         messages = [message for _, stretch in stretches for message in stretch.messages]
         values = [value for _, stretch in stretches for value in stretch.values]
         names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
-        is_unset = partial(self._formats.is_unset, messages) if self._formats.may_be_binary else None
+        is_unset = partial(self._formats.is_unset, messages) if self._formats.parsers else None
         events = to_events(values, self._mapping, names, is_unset)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
         pieces, spans, found = [], [], [*events.rejects]
@@ -317,7 +317,7 @@ class Relay:
             batches = [*own.batches(BODY_BYTES)] or [slice(0)]
             spans.append(span := _Span(key, stretch.generation, stretch.following, len(stretch.messages)))
             span.has_valid, span.has_invalid = np.zeros((2, span.messages), np.bool_)
-            pieces += [_Piece(span, bytes_of(own.json[each]), stretch, own.lines[each]) for each in batches]
+            pieces += [_Piece(span, view_of(own.json[each]), stretch, own.lines[each]) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = own.json.nbytes + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
             found += [Reject(first + index, reason, "") for index, reason in stretch.flaws.items()]

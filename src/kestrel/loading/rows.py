@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
-from kestrel.limits import EVENTS_IN_BODY
+from kestrel.limits import EVENTS_IN_BODY, KIB
 from kestrel.loading.decoded import Decoded, decode
 
 Mask = NDArray[np.bool_]
@@ -131,15 +131,22 @@ def layout_of(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
     return np.frombuffer(offsets, np.int32, len(text) + 1, text.offset * 4), np.frombuffer(data or b"", np.uint8)
 
 
-def bytes_of(text: pa.Array) -> bytes:
-    """Its values without anything between them. Searching those for a byte is far quicker than searching each value."""
+def view_of(text: pa.Array) -> memoryview:
+    """Its values without anything between them."""
     offsets, data = layout_of(text)
-    return data[offsets[0] : offsets[-1]].tobytes()
+    return data[offsets[0] : offsets[-1]].data
+
+
+def bytes_of(text: pa.Array) -> bytes:
+    """Searching these for a byte is far quicker than searching each value."""
+    return bytes(view_of(text))
 
 
 def lines_of(text: bytes) -> pa.Array:
     """The lines of UTF-8 text, each with its line end, without copying."""
-    offsets = np.append(0, np.flatnonzero(np.frombuffer(text, np.uint8) == ord("\n")) + 1).astype(np.int32)
+    data, step = np.frombuffer(text, np.uint8), 128 * KIB  # The flags of one step stay in the processor's cache.
+    ends = (np.flatnonzero(data[at : at + step] == ord("\n")) + at + 1 for at in range(0, len(data), step))
+    offsets = np.concatenate([[0], *ends]).astype(np.int32)
     return pa.StringArray.from_buffers(len(offsets) - 1, pa.py_buffer(offsets), pa.py_buffer(text))
 
 

@@ -13,11 +13,13 @@ import tempfile
 import threading
 import zipfile
 import zlib
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -49,6 +51,8 @@ from kestrel.settings import MINUTE_MS
 T = TypeVar("T")
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
+HELD_PARTS = 100
+"""Each has about 2 MiB of text."""
 _IF_WHOLE = "if it is whole, add a line end and run this again"
 _UNENDED = f"has no line end, so it may be half written, and would get another id once it is whole; {_IF_WHOLE}"
 _GROWING = "has no line end, and the file is still being written; run this again once it is whole, or add a line end"
@@ -84,6 +88,7 @@ class FilePart:
     source: "Source"
     batch: Rows | Events
     last_line: int
+    bytes_read: int
     is_first: bool
     unended: str
     """The reason to reject its last line, if that has no line end."""
@@ -161,6 +166,8 @@ class Source:
         self.names = set[str]()
         """Of the columns or keys that have been read."""
         self.survey = Survey(self._marks_of, self._has)
+        self._ahead = deque[FilePart]()
+        self._unread: Iterator[FilePart] = iter(())
         self._least: list[tuple[Any, ...]] | None = None
 
     def _read_again(self, mapping: Mapping) -> Iterable[FilePart]:
@@ -190,7 +197,7 @@ class Source:
         Sorting the file, saving it again and reading it in another zone all leave these as they are.
         """
         mapping = replace(self.mapping, time=self.mapping.time.as_written(), drop_unmapped=True, summed={}, viewed=())
-        parts = [latest] if self.size is None else self._read_again(mapping) if self._least is None else ()
+        parts = [latest] if self.size is None else self._all_parts(latest, mapping) if self._least is None else ()
         rows = self._least or []
         for part in parts:
             if not rows or (ids := part.cells("id")) is None or (pc.min(ids).as_py() or "") <= rows[0][0]:
@@ -199,6 +206,14 @@ class Source:
                 rows = sorted(rows + [tuple((row | {"time": row["time"] // MINUTE_MS}).values()) for row in own])[:1]
         self._least = rows
         return min(rows, default=None)
+
+    def _all_parts(self, latest: FilePart, mapping: Mapping) -> Iterable[FilePart]:
+        """Parsing is a quarter of the work for a table, so a short one waits in memory and is not read again."""
+        if latest.is_first and mapping.reads == "table":
+            self._ahead.extend(islice(self._unread, HELD_PARTS))
+            if len(self._ahead) < HELD_PARTS:
+                return [latest, *self._ahead]
+        return self._read_again(mapping)
 
     def first_advertiser(self) -> str:
         """That of the first row which is valid but for its time, so that no time flag changes it."""
@@ -209,14 +224,20 @@ class Source:
         return str(*mapped(self._first_batch, mapping).decoded(mapping.added_types).text("advertiser")[:1])
 
     def parts(self) -> Iterator[FilePart]:
+        self._ahead, self._unread = deque(), self._read()
+        while part := self._ahead.popleft() if self._ahead else next(self._unread, None):
+            self.bytes_read = part.bytes_read
+            yield part
+        self.bytes_read = self.size or 0
+
+    def _read(self) -> Iterator[FilePart]:
         self.row_ids, self.is_empty = RowIds(self.mapping.id_salt, self.id_seed), True
         column, is_stdin = LastColumn(self.mapping), self.name == "-"
         raw = Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin)
         with io.BufferedReader(raw) as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
-                    if self.size is not None:
-                        self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
+                    at = self.size and (int(self._parquet.fraction_read * self.size) if self._parquet else file.tell())
                     self.names.update(batch.names.values() if isinstance(batch, Rows) else ())
                     if isinstance(batch, Rows) and self._text and batch.columns:
                         self.mapping.check_measured(batch.names.values())
@@ -226,12 +247,11 @@ class Source:
                         batch.ids = self.row_ids.next(batch)
                     if lines := [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]:
                         is_first, self.is_empty = self.is_empty, False
-                        yield FilePart(self, batch, max(lines), is_first, self._why_unended(batch, column))
+                        yield FilePart(self, batch, max(lines), at or 0, is_first, self._why_unended(batch, column))
             except Invalid as error:
                 raise Invalid(f"{self.name}: {error}") from error
             except _UNREADABLE as error:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
-            self.bytes_read = self.size or 0
 
     def _why_unended(self, batch: Rows | Events, column: LastColumn) -> str:
         if not (isinstance(batch, Rows) and self._text and len(batch.lines)):
