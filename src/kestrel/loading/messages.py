@@ -6,6 +6,7 @@ bytes of a schema's id before it.
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -45,8 +46,11 @@ def to_events(
 
 def _as_lines(texts: Iterable[bytes]) -> pa.Array:
     """A bad byte becomes half of a surrogate pair. As in the API, that is U+FFFD, but is rejected in an id or name."""
-    data = b"\n".join([*texts, b""])
-    return lines_of(data if data.isascii() else data.decode(errors="surrogateescape").encode(errors="backslashreplace"))
+    lines = lines_of(data := b"\n".join([*texts, b""]))
+    with suppress(pa.ArrowInvalid):
+        lines.validate(full=True)
+        return lines
+    return lines_of(data.decode(errors="surrogateescape").encode(errors="backslashreplace"))
 
 
 def texts_in(values: Iterable[bytes]) -> Iterator[str]:
