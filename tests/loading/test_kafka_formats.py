@@ -19,7 +19,7 @@ from google.protobuf.message_factory import GetMessageClass
 
 from kestrel.errors import Invalid
 from kestrel.loading import protobuf
-from kestrel.loading.formats import Formats
+from kestrel.loading.formats import READ_TOGETHER, Formats
 from kestrel.loading.kafka import Partition, Stretch
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.messages import to_events
@@ -346,4 +346,4 @@ async def test_sound_avro_messages_are_read_many_at_a_time(registry, monkeypatch
     values = [framed(1, as_avro(sample(str(number)))) if number % 7 else b'{"id":0}' for number in range(400)]
     stretch = await decoded(Formats(Registry(registry.url)), *values)
     assert [json.loads(each)["id"] for each in stretch.values] == [str(n) if n % 7 else 0 for n in range(400)]
-    assert len(calls) == 2
+    assert len(calls) == len(range(0, 400, READ_TOGETHER))

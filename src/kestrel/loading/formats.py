@@ -24,7 +24,8 @@ from kestrel.loading.values import Binary, field_text, kept_text
 
 Reader = Callable[[Sequence[bytes]], Sequence[object]]
 """Of several messages. It raises if any is damaged."""
-READ_TOGETHER = 200
+READ_TOGETHER = 64
+"""More messages would not stay in the processor's cache."""
 
 _encode_lines = msgspec.json.Encoder(decimal_format="number").encode_lines
 _frame_of, _body_of = itemgetter(slice(FRAME_BYTES)), itemgetter(slice(FRAME_BYTES, None))
