@@ -70,22 +70,15 @@ def read_delimited(
 
 def _other_headers(piece: str, first: int, delimiter: str, names: list[str], needed: set[str]) -> Iterator[int]:
     """Files that were joined may have their columns in different orders."""
-    data, words = piece.encode(), [key.partition("_")[0] for key in sorted(needed, key=len, reverse=True)]
-    if not words or (words[0].isascii() and _folded(words[0].encode()) not in _folded(data)):
-        return
-    numbers = first + np.arange(len(lines := lines_of(data)))
-    for word in words:
-        has_word = mask_of(pc.match_substring(lines, word, ignore_case=True))
+    lines = lines_of(piece.encode())
+    numbers = np.arange(first, first + len(lines))
+    for key in sorted(needed, key=len, reverse=True):
+        has_word = mask_of(pc.match_substring(lines, key.partition("_")[0], ignore_case=True))
         lines, numbers = lines.filter(has_word), numbers[has_word]
-    for number, line in zip(numbers.tolist(), lines.to_pylist(), strict=True):
+    for number, line in zip(numbers.tolist(), lines.to_pylist(), strict=True) if needed else ():
         keys = [*map(column_key, _cells(line.lstrip("\ufeff"), delimiter))]
         if needed.issubset(keys) and "\n".join(keys).rstrip() != "\n".join(map(column_key, names)).rstrip():
             yield number
-
-
-def _folded(data: bytes) -> bytes:
-    """Like `bytes.lower` for letters, but several times as quick."""
-    return (np.frombuffer(data, np.uint8) | 0x20).tobytes()
 
 
 def _has_digit(cells: list[str]) -> bool:
