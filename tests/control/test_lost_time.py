@@ -124,6 +124,20 @@ def test_waits_for_a_core_count_only_if_the_heir_would_be_spared_them(own, heirs
     assert meter.recent.lost == pytest.approx(0.5)
 
 
+def test_stops_count_in_full_on_cores_for_which_all_nodes_wait():
+    def pace(stopped):
+        """It waits for a core half as long as it runs."""
+        meter, ran = LoopMeter(0.0, 0.0, 0.0), 0.6 * (1 - stopped)
+        meter.cores = Cores(4, 4, 1)
+        for probe in range(1, 20):
+            meter.probe(now := probe * 0.0625, 0.0, ran * now)
+            meter.end_slot(ran * now / 2, 0.0625 * (1 - stopped) / 10)
+        return meter.lasting
+
+    assert pace(0.5).taken(pace(0)) == pytest.approx(0.5, abs=0.05)
+    assert Leading().heir(pace(0.5), 1, cost=0, other=pace(0)) and not Leading().heir(pace(0), other=pace(0))
+
+
 def test_the_time_of_threads_that_may_hold_the_interpreters_lock_is_not_lost():
     threads, done, spun = ThreadsTime(), threading.Event(), threading.Event()
 

@@ -58,7 +58,7 @@ class Escape:
             self._given_up_by = set()
         least = SEVERE_LOST if self._given_up_by else HARMLESS_LOST
         excesses = {
-            node: own.taken(pace) - max(least, CLEARLY_MORE * pace.lost_if_as_busy(own))
+            node: own.taken(pace) - max(least, CLEARLY_MORE * pace.taken_if_as_busy(own))
             for node, pace in offers.items()
             if node not in self._given_up_by
         }

@@ -88,9 +88,9 @@ class LoopMeter:
         scaled_s = own_wait_s / min(1.0, max(LEAST_RUNNABLE, (busy_s + own_wait_s) / seconds))
         lost_s = max(self._lost_s - threads_s, scaled_s)
         # It also waits while a thread that holds the interpreter's lock has no core.
-        queued_s = min(lost_s, scaled_s * (1 + threads_s / (busy_s or seconds)))
+        stopped_s = self._lost_s - threads_s - own_wait_s * (1 + threads_s / (busy_s or seconds))
         # Waits beside idle cores come from a quota.
-        queued_s = min(queued_s, seconds * self.cores.used / self.cores.allowed)
+        queued_s = min(lost_s - max(0.0, stopped_s), seconds * self.cores.used / self.cores.allowed)
         for kept, kept_s in (slots, WINDOW_S), (self._remembered, MEMORY_S):
             kept.append(_Slot(seconds, busy_s, lost_s, self._waits, queued_s))
             while sum(slot.seconds for slot in kept) - kept[0].seconds >= kept_s:

@@ -45,10 +45,10 @@ class Pace(Struct, frozen=True, array_like=True, gc=False):
         """
         return self.lost - self.queued + min(self.queued, max(0.0, self.rivals - other.rivals))
 
-    def lost_if_as_busy(self, other: "Pace") -> float:
-        return self.lost * max(1.0, min(other.busy, LEAST_RUNNABLE) / max(_LEAST_BUSY, self.busy))
+    def taken_if_as_busy(self, other: "Pace") -> float:
+        return self.taken(other) * max(1.0, min(other.busy, LEAST_RUNNABLE) / max(_LEAST_BUSY, self.busy))
 
     def loses_far_more_than(self, other: "Pace") -> bool:
         """So much that a moment shows it."""
-        lost = other.lost_if_as_busy(self)
+        lost = other.taken_if_as_busy(self)
         return self.taken(other) > lost + max(lost, SLOW_LOST)
