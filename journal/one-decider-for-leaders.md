@@ -13,6 +13,7 @@ Waits for a core counted as lost time, although a log's own work causes them. Tr
 | A leader adds up what it loses beyond 15%, or beyond 1.5 times a follower's loss. It leaves when that reaches 50 ms and its loop suffers. An heir whose machine leads nothing comes first. | The rule for a moment, and the lasting excess |
 | An heir that loses time too leaves only for a loss over 35%, and not to a replica that has just given the log up. | Trials and their relapses |
 | The coordinator adopts the heir at once. It gives the old leader nothing to lead for 30 s, which doubles each time. | Hand-backs, and the minute of waiting |
+| A leader that is staying puts off a planned handover while the heir loses far more time than itself. No replica moves for balance to a busy node. | |
 | Machines have no handicap. | [The probe of speed](machine-speed.md) |
 
 `log/` now only lists the followers that could take over, and offers `transfer_to`. The rules are in `load/escape.py` and `load/pace.py`.
@@ -40,8 +41,20 @@ The first rule needs one new figure, `Pace.rivals`. Each second, a node takes it
 | 50%, and its followers for 20% | 0.5, 0.6, 0.5, 0.6 | 0.9, 0.9, 0.8, 1.0 | 0.6, 0.7, 0.5, 0.6 |
 | It waits 50% behind other programs | 0.5, 0.5, 0.5, 0.6 | 0.7, 0.6, 0.6, 0.6 | 0.5, 0.4, 0.4, 0.4 |
 
+## On real nodes
+
+Each case ran once, and none beside 0.7.0. The crowded cores were 14, which other work kept at a load of 40 to 60.
+
+| Case | Result |
+|---|---|
+| Six nodes at 600,000 events/s, of which one at a time is stopped for half its time | Slowed leaders left after 1.0 and 1.2 s. Balancing moved one log to a node that had been slow for 2 s, so such a move now waits. |
+| Three nodes on crowded cores for a minute, whose loops all lost 52 to 58% | No handover, and no node was named slow. |
+| The same, and the leader is also stopped for half its time | It left after 2.3 s. |
+| The same, and the leader is confined to two cores with busy loops | It stayed. It lost 46%, and its followers more. Quiet cores were not tried. |
+
 ## What failed, and wrong guesses
 
+- I first compared a leader's stops with all that its heir lost, and took the scaled waits off the stops. On the crowded cores a stopped leader then never left. Both sides now leave out the same waits.
 - **The first try** added up the loss beyond 20%, to 100 ms. It left later than 0.7.0, since the meter forgives a loop's worst slot, and so reads low until the loop suffers.
 - For the same reason, an heir that lost 28% seemed to have led well, and the log went round. That judgment now uses the figure that forgives nothing.
 - With 50 ms, one long stop could decide by itself, against offers from before the stop. One of 12 seeds moved a log so. One look now counts for 0.1 s at most.

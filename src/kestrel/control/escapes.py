@@ -14,15 +14,19 @@ class Escapes:
         self._view, self._pulse, self._efforts = view, pulse, efforts
         self._of_logs: dict[int, Escape] = {}
 
-    def review(self, replicas: Mapping[int, Replica], now: float) -> bool:
+    def review(self, replicas: Mapping[int, Replica], now: float, is_leaving: bool = False) -> bool:
         """Returns whether a handover has begun, so that the replicas should be polled."""
         meter, has_begun = self._pulse.meter, False
+        is_leaving |= bool((me := self._view.directory.known(self._view.me.name)) and me.draining)
         if self._of_logs.keys() != replicas.keys():
             self._of_logs = {number: self._of_logs.get(number) or Escape() for number in replicas}
         for number, replica in replicas.items():
             replica.pace, escape = meter.recent, self._of_logs[number]
             escape.follow(replica.route.term, replica.route.relieved, now)
             if leader := replica.leader:
+                # The coordinator learns seconds later that a machine is slow, and then calls its move off.
+                paces = () if is_leaving else ((node, peer.pace) for node, peer in leader.peers.items())
+                leader.slow_peers = {node for node, pace in paces if pace and pace.loses_far_more_than(meter.recent)}
                 # Saturated machines take turns at losing time, so a log would only go back and forth between them.
                 able = (peer for peer in leader.heirs if not (peer.saturated and replica.saturated))
                 offers = {peer.node: peer.pace for peer in able if peer.pace}

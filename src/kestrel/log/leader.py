@@ -1,6 +1,6 @@
 """Leading one term: replicate, commit at two synced copies, confirm reads, and follow the plan."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from operator import attrgetter
 from typing import TYPE_CHECKING
 
@@ -46,6 +46,8 @@ class Leader:
         """The leader of a plan that is older than the handover from a slow leader. The next plan will name this one."""
         self.heirs: list[Peer] = []
         """The followers that `transfer_to` may name."""
+        self.slow_peers: Container[str] = ()
+        """Set by the host. A handover that only the plan asks for waits while its heir is one of these."""
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -302,4 +304,4 @@ class Leader:
         nodes = self.replica.plan.nodes
         if self.replica.node not in nodes:
             return nodes
-        return () if self._overruled else nodes[:1]
+        return () if self._overruled or nodes[0] in self.slow_peers else nodes[:1]

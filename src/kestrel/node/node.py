@@ -270,7 +270,8 @@ class Node:
             self.fail(error)
 
     def _tell_pace(self) -> None:
-        if self._escapes.review({number: each.replica for number, each in self.partitions.items()}, time.monotonic()):
+        replicas = {number: each.replica for number, each in self.partitions.items()}
+        if self._escapes.review(replicas, time.monotonic(), self.control.leaving):
             self.replication.poll_all()
 
     async def _watch_health(self) -> None:

@@ -7,10 +7,14 @@ from collections import Counter, defaultdict
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
+from kestrel.cluster.records import MEMBERS, PLANS
 from kestrel.control.coordinator import REST_S
 from kestrel.control.roster import NO_LEADING_S
 from kestrel.load.slowness import HOLD_S
+from kestrel.log.route import Plan
+from kestrel.meta import codec
 from kestrel.partition.rate import Rate
 from tests.simulator.fleet.run import simulate
 from tests.simulator.fleet.traffic import Traffic
@@ -298,5 +302,36 @@ def test_an_heir_that_is_stopped_hands_over_at_once():
                 assert heir != slow
                 await world.processes[heir].stop()
                 assert world.routes[0].leader != heir and max(traffic.waits_s) < 1
+
+    simulate(0, story)
+
+
+def test_a_plan_does_not_move_a_log_to_a_machine_that_has_just_become_slow():
+    async def story(world):
+        async with loaded(world):
+            (leader, slow, third), before = world.plans[0].nodes, terms(world)
+            with slowed(world, slow):
+                await asyncio.sleep(0.5)
+                world.etcd.commit({}, {f"{PLANS}0": codec.encode(Plan(0, (slow, leader, third)))})
+                await asyncio.sleep(5)
+                assert terms(world) == before and world.plans[0].nodes[0] == leader
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("drains", [False, True])
+def test_a_leader_that_must_leave_hands_over_although_both_followers_are_slow(drains):
+    async def story(world):
+        async with loaded(world):
+            leader, *followers = world.plans[0].nodes
+            with slowed(world, *followers):
+                await asyncio.sleep(2)
+                if drains:
+                    member = replace(world.processes[leader].node.view.me, draining=True)
+                    world.etcd.commit({}, {MEMBERS + leader: codec.encode(member)})
+                    await asyncio.sleep(2)
+                else:
+                    await world.processes[leader].stop()
+                assert world.routes[0].leader != leader
 
     simulate(0, story)
