@@ -62,7 +62,7 @@ Each case ran once, and none beside 0.7.0. The crowded cores were 14, which othe
 
 ## Spreading by what waits
 
-A partition now gets its share of the nodes when events have queued for its logs, or been refused, for 3 s. It gains at most one log for each node whose machine has idle cores.
+A partition now gets logs for three times its load when events have queued for its logs, or been refused, for 3 s. It gains at most one log for each node whose machine has idle cores.
 That replaces four weights, the rules for cramped and minor partitions, the patience after a handover, and the need for 60% of the nodes to have room.
 
 | Kept | Why |
@@ -71,7 +71,10 @@ That replaces four weights, the rules for cramped and minor partitions, the pati
 | A queue counts only for a log that uses 0.35 cores. | Otherwise a full disk or a slow gateway would look like demand. |
 | The patience for 30 s after a fault | Senders that catch up make a queue too, and a needless spread lasts ten minutes. |
 
-In the tests' model, a queue is spread after 3 s, where a refusing flood took 1 to 2 s. Just after a fault it takes up to 35 s, against 15. **None of this was timed on real nodes.**
+In the tests' model, a queue is spread after 3 s, where a refusing flood took 1 to 2 s. Just after a fault it takes up to 35 s, against 15.
+
+**The first version overshot on 24 machines.** It gave logs for eight times the load, and counted any queue. The benchmark's import of 5 million late events got 16 logs, and took 54 s, where 0.7.0 spreads nothing and takes 11 s.
+So an import's queue no longer counts, and the factor is three. An import can still be spread for its CPU time, as in 0.7.0.
 
 ## What it costs
 

@@ -28,5 +28,5 @@ Since 0.8.0, [a standing queue spreads a log](../one-decider-for-leaders.md#spre
 
 ## Test
 
-`tests/control/test_spreading.py` has the sizes, and `test_a_full_leader_whose_senders_only_wait_gets_its_share_of_the_nodes_after_three_seconds`.
+`tests/control/test_spreading.py` has the sizes, and `test_a_full_leader_whose_senders_only_wait_gets_more_logs_after_three_seconds`.
 That replaces an expected failure which gave the rule only a CPU time and a handicap, and so could not show a queue.

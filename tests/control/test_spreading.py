@@ -74,6 +74,11 @@ def test_a_light_log_is_not_blamed_for_refusals_or_a_queue():
     assert not is_held_up_by_load(PartitionReport(partition=0, cores=0.2, has_queue=True), 50 * MIB)
 
 
+def test_the_queue_of_an_import_is_no_reason_to_spread():
+    report = PartitionReport(partition=0, cores=0.76, has_queue=True)
+    assert is_held_up_by_load(report, MIB) and not is_held_up_by_load(replace(report, is_importing=True), MIB)
+
+
 def test_a_log_whose_credit_is_cut_for_its_backlog_is_spread_unless_its_steps_are_stuck():
     cut = PartitionReport(partition=0, cores=0.31, bytes_per_s=45 * MIB, unarchived_bytes=800 * MIB)
     assert is_held_up_by_load(cut, 450 * MIB) and not is_held_up_by_load(replace(cut, cores=0.05), 450 * MIB)
@@ -165,10 +170,10 @@ def test_a_log_that_is_too_much_for_its_heir_too_is_spread(story):
 
 
 @pytest.mark.parametrize("slow", [set(), {"n0"}])
-def test_a_full_leader_whose_senders_only_wait_gets_its_share_of_the_nodes_after_three_seconds(story, slow):
+def test_a_full_leader_whose_senders_only_wait_gets_more_logs_after_three_seconds(story, slow):
     """Bug 401. On a slower machine its log uses too little CPU time to be spread for that."""
     story.slow, story.queued = slow, {0}
-    assert story.run(2.5, 0.5, 0.3) == [1, 1] and story.run(1, 0.5, 0.3) == [6, 1]
+    assert story.run(2.5, 0.5, 0.3) == [1, 1] and story.run(1, 0.5, 0.3) == [5, 1]
 
 
 @pytest.mark.parametrize("quiet_s", [0, 0.5])
@@ -179,7 +184,7 @@ def test_a_log_that_keeps_refusing_a_seventh_of_its_events_is_spread(story, quie
         logs = story.run(0.5, 0.5, 0.3)
         story.refused = {}
         story.run(quiet_s, 0.5, 0.3)
-    assert logs[0] >= 6 and logs[1] == 1
+    assert logs[0] >= 5 and logs[1] == 1
 
 
 def test_queues_that_pass_spread_nothing(story):
@@ -190,10 +195,12 @@ def test_queues_that_pass_spread_nothing(story):
         assert story.run(8, 0.5, 0.3) == [1, 1]
 
 
-def test_partitions_whose_senders_all_wait_share_the_nodes_in_one_change():
+def test_partitions_whose_senders_all_wait_get_logs_for_three_times_their_load_and_more_if_queues_stay():
     (story := Story(nodes=48)).run(60, 0.3, 0.3)
     story.queued = {0, 1}
-    assert story.run(4, 0.6, 0.4) == story.run(60, 3, 2) == [12, 8]
+    assert story.run(4, 0.6, 0.4) == [6, 4]
+    story.queued = {stripe_number(0, number + 1) for number in range(6)}
+    assert story.run(10, 3, 1.4) == [13, 4]
 
 
 def test_one_stripe_with_a_queue_gets_its_partition_no_more_logs(story):

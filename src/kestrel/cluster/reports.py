@@ -105,6 +105,8 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     """What leading it has just cost, and for how much. See `control/effort.py`."""
     has_queue: Annotated[bool, levels.Since(8, ignorable=True)] = False
     """Events wait for it so long that it has cut the gateways' credit."""
+    is_importing: Annotated[bool, levels.Since(8, ignorable=True)] = False
+    """Most of what it has yet to archive is late."""
 
 
 class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):

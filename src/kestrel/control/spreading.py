@@ -38,9 +38,10 @@ def is_held_up_by_load(report: PartitionReport, refused_bytes_per_s: int) -> boo
     """A log that has little to do makes events wait for other reasons, which more logs would not mend.
 
     But one whose steps are far behind has had its credit cut, and so has less to do than it can take.
+    An import keeps any log full, and ends long before the logs would go again.
     """
     least_cores = CUT_CORES if report.unarchived_bytes > CUT_FROM_BYTES else AIMED_CORES
-    return (report.has_queue or refused_bytes_per_s > 0) and report.cores >= least_cores
+    return (report.has_queue or refused_bytes_per_s > 0) and report.cores >= least_cores and not report.is_importing
 
 
 class Spreader:

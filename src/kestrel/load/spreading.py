@@ -12,9 +12,9 @@ MOST_CORES, AIMED_CORES = 0.6, 0.35
 RISE_AFTER_S = 3.0
 """With a standing queue, or at twice the most. A smaller excess must last longer, and a larger one `SOONEST_S`."""
 SOONEST_S = 1.0
-HIDDEN_LOAD = 8
-"""A queue hides how much more the senders have. So the partition gets its share of the nodes, but no more logs than
-this many times its load would need."""
+HIDDEN_LOAD = 3
+"""A queue hides how much more the senders have. The partition gets logs for this many times its load, and more again
+if the queue returns."""
 LEAST_GROWTH = 1.25
 FALL_AFTER_S, LATEST_FALL_S = 600.0, 86_400.0
 """The first doubles whenever the logs turn out to be needed again within `REGRET_S`."""

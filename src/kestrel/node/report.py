@@ -86,6 +86,7 @@ def describe(partition: Shard, shortfall: Shortfall, offload: Offload, effort: E
         cores=effort.cores,
         bytes_per_s=effort.bytes_per_s,
         has_queue=partition.intake.has_queue,
+        is_importing=state.late_share > 0.5,
     )
 
 
