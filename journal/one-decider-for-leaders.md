@@ -55,6 +55,7 @@ Each case ran once, and none beside 0.7.0. The crowded cores were 14, which othe
 ## What failed, and wrong guesses
 
 - I first compared a leader's stops with all that its heir lost, and took the scaled waits off the stops. On the crowded cores a stopped leader then never left. Both sides now leave out the same waits.
+- Putting a planned handover off had no bound at first. In the upgrade test on crowded cores, a move to a node of 0.7.0 then waited four minutes, presumably since such a node states its waits as stops. It now waits 10 s at most, and all lost time must differ too.
 - **The first try** added up the loss beyond 20%, to 100 ms. It left later than 0.7.0, since the meter forgives a loop's worst slot, and so reads low until the loop suffers.
 - For the same reason, an heir that lost 28% seemed to have led well, and the log went round. That judgment now uses the figure that forgives nothing.
 - With 50 ms, one long stop could decide by itself, against offers from before the stop. One of 12 seeds moved a log so. One look now counts for 0.1 s at most.

@@ -6,6 +6,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control.effort import IDLE, STANDBY, Efforts
 from kestrel.control.pulse import Pulse
 from kestrel.load.escape import Escape
+from kestrel.load.pace import SLOW_LOST, Pace
 from kestrel.log.replica import Replica
 
 
@@ -26,7 +27,7 @@ class Escapes:
             if leader := replica.leader:
                 # The coordinator learns seconds later that a machine is slow, and then calls its move off.
                 paces = () if is_leaving else ((node, peer.pace) for node, peer in leader.peers.items())
-                leader.slow_peers = {node for node, pace in paces if pace and pace.loses_far_more_than(meter.recent)}
+                leader.slow_peers = {node for node, pace in paces if pace and _is_slower(pace, meter.recent)}
                 # Saturated machines take turns at losing time, so a log would only go back and forth between them.
                 able = (peer for peer in leader.heirs if not (peer.saturated and replica.saturated))
                 offers = {peer.node: peer.pace for peer in able if peer.pace}
@@ -40,3 +41,8 @@ class Escapes:
     def _machine_leads(self, node: str) -> bool:
         machine_of = self._view.machine_of
         return machine_of(node) in {machine_of(route.leader) for route in self._view.open_routes().values()}
+
+
+def _is_slower(pace: Pace, own: Pace) -> bool:
+    """Also in all that it loses, since a node of an earlier release does not state its waits for a core apart."""
+    return pace.loses_far_more_than(own) and pace.lost > own.lost + SLOW_LOST

@@ -47,7 +47,8 @@ class Leader:
         self.heirs: list[Peer] = []
         """The followers that `transfer_to` may name."""
         self.slow_peers: Container[str] = ()
-        """Set by the host. A handover that only the plan asks for waits while its heir is one of these."""
+        """Set by the host. A handover that only the plan asks for waits a while if its heir is one of these."""
+        self._put_off_since = ALWAYS
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -286,7 +287,7 @@ class Leader:
             heirs = sorted(ready, key=lambda node: ready[node].fitness)
         elif len(voting) == 2:
             as_fit = {node: peer for node, peer in ready.items() if peer.fitness <= replica.fitness}
-            heirs = [node for node in self._planned() if node in as_fit]
+            heirs = [node for node in self._planned(now) if node in as_fit]
             heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
             self.heirs = [peer for node, peer in as_fit.items() if node in replica.plan.nodes]
         else:  # Commits would still need this node, so only a defect is worth a handover.
@@ -299,9 +300,11 @@ class Leader:
         # A slow machine goes on until it is fenced. That costs some resends, and a pause would cost far more.
         self._draining = self.replica.fitness is not Fitness.AILING and not is_slow
 
-    def _planned(self) -> tuple[str, ...]:
+    def _planned(self, now: Now) -> tuple[str, ...]:
         """Those that the plan would have lead."""
         nodes = self.replica.plan.nodes
         if self.replica.node not in nodes:
             return nodes
-        return () if self._overruled or nodes[0] in self.slow_peers else nodes[:1]
+        self._put_off_since = min(self._put_off_since, now.monotonic) if nodes[0] in self.slow_peers else ALWAYS
+        is_put_off = self._put_off_since <= now.monotonic < self._put_off_since + timing.HANDOVER_RETRY
+        return () if self._overruled or is_put_off else nodes[:1]

@@ -7,13 +7,13 @@ from collections import Counter, defaultdict
 from functools import partial
 
 import pytest
-from msgspec.structs import replace
 
-from kestrel.cluster.records import MEMBERS, PLANS
+from kestrel.cluster.records import PLANS
 from kestrel.control.coordinator import REST_S
 from kestrel.control.roster import NO_LEADING_S
 from kestrel.load.slowness import HOLD_S
 from kestrel.log.route import Plan
+from kestrel.log.timing import HANDOVER_RETRY
 from kestrel.meta import codec
 from kestrel.partition.rate import Rate
 from tests.simulator.fleet.run import simulate
@@ -319,6 +319,22 @@ def test_a_plan_does_not_move_a_log_to_a_machine_that_has_just_become_slow():
     simulate(0, story)
 
 
+def test_a_move_to_a_slow_machine_is_not_put_off_for_good(monkeypatch):
+    """The coordinator may never hear that it is slow, and would then stop all balancing."""
+    monkeypatch.setattr("kestrel.control.pulse.Pulse.slow_for_status", lambda *_: None)
+
+    async def story(world):
+        async with loaded(world):
+            (leader, slow, third), before = world.plans[0].nodes, terms(world)
+            with slowed(world, slow):
+                await asyncio.sleep(1)
+                world.etcd.commit({}, {f"{PLANS}0": codec.encode(Plan(0, (slow, leader, third)))})
+                await asyncio.sleep(HANDOVER_RETRY + 3)
+                assert terms(world) > before and world.plans[0].nodes[0] == world.routes[0].leader
+
+    simulate(0, story)
+
+
 @pytest.mark.parametrize("drains", [False, True])
 def test_a_leader_that_must_leave_hands_over_although_both_followers_are_slow(drains):
     async def story(world):
@@ -327,8 +343,7 @@ def test_a_leader_that_must_leave_hands_over_although_both_followers_are_slow(dr
             with slowed(world, *followers):
                 await asyncio.sleep(2)
                 if drains:
-                    member = replace(world.processes[leader].node.view.me, draining=True)
-                    world.etcd.commit({}, {MEMBERS + leader: codec.encode(member)})
+                    world.drain(leader)
                     await asyncio.sleep(2)
                 else:
                     await world.processes[leader].stop()
