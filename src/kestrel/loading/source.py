@@ -208,8 +208,8 @@ class Source:
         return min(rows, default=None)
 
     def _all_parts(self, latest: FilePart, mapping: Mapping) -> Iterable[FilePart]:
-        """Parsing is a quarter of the work for a table, so a short one waits in memory and is not read again."""
-        if latest.is_first and mapping.reads == "table":
+        """Reading text is up to a quarter of the work, so a short file waits in memory and is not read again."""
+        if latest.is_first and mapping.reads != "parquet":
             self._ahead.extend(islice(self._unread, HELD_PARTS))
             if len(self._ahead) < HELD_PARTS:
                 return [latest, *self._ahead]
