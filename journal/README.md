@@ -113,6 +113,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 ## Senders and imports
 
 - [One reader for each value](one-reader-for-each-value.md)
+- [Loading with less CPU](loading-with-less-cpu.md)
 - [The client and the importer](client-and-import.md)
 - [What `consume` lost in silence, and how clients pile up](consuming-kafka.md)
 - [Avro and Protobuf become JSON](avro-and-protobuf.md)
