@@ -172,7 +172,8 @@ def test_a_crowd_of_repeated_polls_sees_every_event_and_can_still_pipeline_post_
             sent += 1
             assert sender.ask(sender.post(f"c{sent}"))[0] == 200
             answers = poll_all(crowd) + poll_all(crowd, copies=1 + sent % 2)
-            assert {(status, impressions(body["windows"][0])) for status, body in answers} == {(200, sent)}
+            assert not [body for status, body in answers if status != 200]
+            assert {impressions(body["windows"][0]) for _, body in answers} == {sent}
         crowd[0].socket.sendall(crowd[0].poll())
         assert crowd[0].ask(crowd[0].post("last"))[1]["windows"] and crowd[0].answer()[0] == 200
         crowd[1].socket.sendall(crowd[1].poll())
