@@ -55,6 +55,8 @@ Each case ran once, and none beside 0.7.0. The crowded cores were 14, which othe
 ## What failed, and wrong guesses
 
 - I first compared a leader's stops with all that its heir lost, and took the scaled waits off the stops. On the crowded cores a stopped leader then never left. Both sides now leave out the same waits.
+- **Rivals can follow the log.** On 24 machines at 3 million events/s there were 40 handovers in 150 s. Most leaders had lost 22 to 48%, with waits of 5 to 11 ms, while stopped nodes show 34 to 80 ms.
+  The likely rivals were the network's tunnel and the machine's other node. So waits for a core now count only from 15 ms or half the time on. The log did not say how much of each loss was such waits; it does now.
 - Putting a planned handover off had no bound at first. In the upgrade test on crowded cores, a move to a node of 0.7.0 then waited four minutes, presumably since such a node states its waits as stops. It now waits 10 s at most, and all lost time must differ too.
 - **The first try** added up the loss beyond 20%, to 100 ms. It left later than 0.7.0, since the meter forgives a loop's worst slot, and so reads low until the loop suffers.
 - For the same reason, an heir that lost 28% seemed to have led well, and the log went round. That judgment now uses the figure that forgives nothing.
@@ -74,13 +76,18 @@ That replaces four weights, the rules for cramped and minor partitions, the pati
 
 In the tests' model, a queue is spread after 3 s, where a refusing flood took 1 to 2 s. Just after a fault it takes up to 35 s, against 15.
 
-**The first version overshot on 24 machines.** It gave logs for eight times the load, and counted any queue. The benchmark's import of 5 million late events got 16 logs, and took 54 s, where 0.7.0 spreads nothing and takes 11 s.
+**The first version overshot on 24 machines.** It gave logs for eight times the load, and counted any queue. The benchmark's import of 5 million late events got 16 logs, and took 54 s, where 0.7.0 takes 11 s.
 So an import's queue no longer counts, and the factor is three. An import can still be spread for its CPU time, as in 0.7.0.
+0.7.0 gave that import 8 logs.
+
+**The second version ran away.** At 3 million events/s it went to 8 logs, and then to 13, since the senders' backlog of 14 s kept the queue standing. The last log answered in 198 ms with 15 logs, and in 129 with 8.
+So a stripe's queue now counts only from 0.6 cores on, and a rise is followed by the same patience as a fault.
 
 ## What it costs
 
 - A machine whose processor is merely slower than the others now leads as much as they do, until a log queues there and is spread. Machines of different speeds were not run.
 - A log stays if all three of its machines lose time alike, even if others are well. Before, a loss that lasted a minute could move it, but only if none of them was marked slow.
+- A leader stays beside competing programs that take under half of its time in short slices.
 - A recovered node gets a log again only from balancing or another handover, and no longer after 2 s.
 - If two heirs in a row really are slow, the log stays with the second for up to five minutes.
 

@@ -124,6 +124,11 @@ def test_waits_for_a_core_count_only_if_the_heir_would_be_spared_them(own, heirs
     assert meter.recent.lost == pytest.approx(0.5)
 
 
+@pytest.mark.parametrize(("queued", "wait_s", "leaves"), [(0.45, 0.009, False), (0.3, 0.02, True), (0.55, 0.006, True)])
+def test_a_leader_leaves_other_programs_only_if_its_waits_for_a_core_are_long_or_severe(queued, wait_s, leaves):
+    assert bool(Leading().heir(Pace(0.4, queued, wait_s, queued, 0.7), other=Pace(0.3, rivals=0.0))) == leaves
+
+
 def test_stops_count_in_full_on_cores_for_which_all_nodes_wait():
     def pace(stopped):
         """It waits for a core half as long as it runs."""

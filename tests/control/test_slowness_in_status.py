@@ -39,12 +39,13 @@ def test_the_log_has_the_figures_by_which_a_log_was_given_up(caplog):
     caplog.set_level(logging.INFO)
     pulse = Pulse(SimpleNamespace(), SimpleNamespace(listen=lambda *_: None), lambda: None)
     assert pulse.slow_for_status(0.0) is None
-    pulse.meter.lasting = Pace(0.3, 0.45, 0.02)
+    pulse.meter.lasting = Pace(0.3, 0.45, 0.02, 0.1)
     pulse.gave_up_log(1.0)
     said = [pulse.slow_for_status(now) for now in (2.0, 3.0, 2.0 + HOLD_S)]
     assert said == [Resource.PROCESSOR, Resource.PROCESSOR, None]
     assert caplog.messages == [
-        "this machine is slow: it gave up a log when its loop lost 45% of its time, and a wait took 0.020 s",
+        "this machine is slow: it gave up a log when its loop lost 45% of its time (10% in waits for a core), "
+        "and a wait took 0.020 s",
         "this machine is no longer slow",
     ]
 

@@ -195,18 +195,26 @@ def test_queues_that_pass_spread_nothing(story):
         assert story.run(8, 0.5, 0.3) == [1, 1]
 
 
-def test_partitions_whose_senders_all_wait_get_logs_for_three_times_their_load_and_more_if_queues_stay():
+def test_partitions_whose_senders_all_wait_get_logs_for_three_times_their_load_and_more_only_if_those_are_full():
     (story := Story(nodes=48)).run(60, 0.3, 0.3)
     story.queued = {0, 1}
     assert story.run(4, 0.6, 0.4) == [6, 4]
     story.queued = {stripe_number(0, number + 1) for number in range(6)}
-    assert story.run(10, 3, 1.4) == [13, 4]
+    assert story.run(120, 3.3, 1.4) == [6, 4], "a backlog drains"
+    assert story.run(4, 4.2, 1.4)[0] > 6
+
+
+def test_stripes_that_are_full_only_while_their_senders_catch_up_are_enough(story):
+    story.queued = {0}
+    assert story.run(4, 0.5, 0.1) == [5, 1]
+    story.queued = {stripe_number(0, number + 1) for number in range(5)}
+    assert story.run(25, 4, 0.1) == [5, 1] and story.run(10, 4, 0.1)[0] > 5
 
 
 def test_one_stripe_with_a_queue_gets_its_partition_no_more_logs(story):
     assert story.run(30, 1.2, 0.1) == [4, 1]
     story.queued = {stripe_number(0, 1)}
-    assert story.run(30, 1.6, 0.1) == [4, 1]
+    assert story.run(30, 2.4, 0.1) == [4, 1]
 
 
 def test_slow_nodes_have_no_room(story):

@@ -85,8 +85,10 @@ class Pulse:
     def gave_up_log(self, now: float) -> None:
         if not self._has_given_up:
             log.warning(
-                "this machine is slow: it gave up a log when its loop lost %.0f%% of its time, and a wait took %.3f s",
+                "this machine is slow: it gave up a log when its loop lost %.0f%% of its time (%.0f%% in waits for a "
+                "core), and a wait took %.3f s",
                 100 * self.meter.lasting.lost,
+                100 * self.meter.lasting.queued,
                 self.meter.lasting.wait_s,
             )
         self._gave_up_at, self._has_given_up = now, True

@@ -25,7 +25,7 @@ from kestrel.load.spreading import (
 )
 from kestrel.log.route import COPIES
 from kestrel.partition.admission import BACKLOGGED_AT
-from kestrel.timeline.stripes import MOST_STRIPES
+from kestrel.timeline.stripes import MOST_STRIPES, is_stripe
 
 log = logging.getLogger(__name__)
 
@@ -39,8 +39,10 @@ def is_held_up_by_load(report: PartitionReport, refused_bytes_per_s: int) -> boo
 
     But one whose steps are far behind has had its credit cut, and so has less to do than it can take.
     An import keeps any log full, and ends long before the logs would go again.
+    A stripe must be nearly full, since the backlog from before it opened makes a queue while it drains.
     """
-    least_cores = CUT_CORES if report.unarchived_bytes > CUT_FROM_BYTES else AIMED_CORES
+    usual_cores = MOST_CORES if is_stripe(report.partition) else AIMED_CORES
+    least_cores = CUT_CORES if report.unarchived_bytes > CUT_FROM_BYTES else usual_cores
     return (report.has_queue or refused_bytes_per_s > 0) and report.cores >= least_cores and not report.is_importing
 
 
@@ -54,6 +56,7 @@ class Spreader:
         """By home, in bytes a second."""
         self._terms: dict[int, tuple[list[int], float]] = {}
         """By home: the terms of the logs that take its impressions, and since when."""
+        self._rose_at = defaultdict[int, float](lambda: -math.inf)
         self._room = Room()
         self._began_at = math.inf
         """Any coordinator but a cluster's first usually follows a fault, which it has not seen."""
@@ -113,12 +116,14 @@ class Spreader:
             return not is_held
         terms = [report.term for report in reports]
         if home not in self._terms or self._terms[home][0] != terms:
+            if home in self._terms and len(terms) > len(self._terms[home][0]):
+                self._rose_at[home] = now
             self._terms[home] = terms, now
         is_settled = now >= self._terms[home][1] + SETTLING_S
         held_up = [each for each in reports if is_settled and is_held_up_by_load(each, refused[each.partition])]
         self._offered[home] = sum(each.bytes_per_s for each in reports) + sum(refused[e.partition] for e in held_up)
         # Stripes get equal shares of the events. If only a few make them wait, the cause is their machines.
         has_queue = 2 * len(held_up) >= len(reports)
-        patience = CATCH_UP_PATIENCE if now < self._failed_at + CATCH_UP_S else 1
+        patience = CATCH_UP_PATIENCE if now < max(self._failed_at, self._rose_at[home]) + CATCH_UP_S else 1
         demand.observe(len(reports), sum(each.cores for each in reports), now, has_queue, patience)
         return not is_held

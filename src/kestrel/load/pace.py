@@ -9,6 +9,8 @@ from kestrel import levels
 SLOW_LOST = 0.2
 HARMFUL_WAIT_S = 0.005
 """A request passes its leader's loop four times, and waits this long each time."""
+LONG_WAIT_S, SEVERE_QUEUED = 0.015, 0.5
+"""Waits for a core count only beyond one of these. A log also makes work for other programs, such as a tunnel."""
 LEAST_RUNNABLE = 0.3
 """A loop that has less work shows only a part of what it would wait for crowded cores."""
 _LEAST_BUSY = 0.1
@@ -43,7 +45,8 @@ class Pace(Struct, frozen=True, array_like=True, gc=False):
         A node's own work makes it wait for cores, and would follow its logs. So those waits count only as far as other
         programs take more of its cores than of the other's.
         """
-        return self.lost - self.queued + min(self.queued, max(0.0, self.rivals - other.rivals))
+        is_crowded = self.wait_s >= LONG_WAIT_S or self.queued >= SEVERE_QUEUED
+        return self.lost - self.queued + is_crowded * min(self.queued, max(0.0, self.rivals - other.rivals))
 
     def taken_if_as_busy(self, other: "Pace") -> float:
         return self.taken(other) * max(1.0, min(other.busy, LEAST_RUNNABLE) / max(_LEAST_BUSY, self.busy))

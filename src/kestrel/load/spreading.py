@@ -22,8 +22,8 @@ REGRET_S = 7200.0
 SETTLING_S = 5.0
 """After a resize or a takeover, a log's figures mean little for this long."""
 CATCH_UP_S, CATCH_UP_PATIENCE = 30.0, 15
-"""Senders may need the first to catch up after a fault. In that time a queue or an excess must last the second times
-as long. A ban would never end while overload causes takeovers."""
+"""Senders may need the first to catch up after a fault or a rise. In that time a queue or an excess must last the
+second times as long. A ban would never end while overload causes takeovers."""
 LEADING_SHARE = 0.4
 """Of the nodes. Leading is under half of an event's cost, and more logs only add messages to every gateway's turn."""
 LEAST_FAIR_LOGS = 1.5
