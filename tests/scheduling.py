@@ -44,7 +44,8 @@ def runs_alone(config):
 
 @cache
 def is_split(file):
-    return SECONDS.get(file, 0) >= LONG_S and not re.search("scope=|shared_cluster", (ROOT / file).read_text("utf-8"))
+    shares = "scope=|shared_cluster|F401"  # The last marks a fixture that is imported, and may be a shared one.
+    return SECONDS.get(file, 0) >= LONG_S and not re.search(shares, (ROOT / file).read_text("utf-8"))
 
 
 class Scheduler(LoadFileScheduling):
