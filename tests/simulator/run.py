@@ -23,6 +23,7 @@ from tests.simulator.loop import VirtualLoop
 from tests.simulator.oracle import Broken, require
 from tests.simulator.process import keep
 from tests.simulator.world import World
+from tests.slowpath.full_search import beside_full_search
 
 FAULTS_S = 85.0
 HEALED_S = 150.0
@@ -97,6 +98,7 @@ def _surroundings():
             patch("kestrel.slowpath.subtotals.read_located", iter),
             patch("kestrel.billing.filing.UNFILED_BYTES", 300),
             patch("kestrel.node.duties.replicate", keep),
+            beside_full_search(),
         ):
             yield
     finally:

@@ -229,6 +229,23 @@ class Ids:
         """Records before the minute `since` are not looked for."""
         return Lookup(self.runs, keys, minute, self._window, since)
 
+    def have_seen(self, keys: Keys, minute: Integers, window: int, more_runs: Sequence[Run] = ()) -> Mask:
+        """Which of the next records have an earlier copy at most so many minutes away. It remembers none of them."""
+        if not len(minute):
+            return np.zeros(0, np.bool_)
+        window, runs = min(window, END_OF_TIME), sorted({*self.runs, *more_runs}, key=lambda run: -run.end)
+        (lookup := Lookup(runs, keys, minute, window, 0)).read()
+        start, end = int(minute.min()) - window, int(minute.max()) + window
+        tables = [each for each in self._tables if each.end > start and each.start <= end]
+        layouts = [each.layout() for each in (*tables, _Table(0, len(minute)))]  # Only the last is written to.
+        _native.mark_ids(layouts, keys, minute, None, window, 0, lookup.flags)
+        return lookup.flags != 0
+
+    @property
+    def floor(self) -> int:
+        """It has forgotten ids of earlier minutes."""
+        return self._floor
+
     def is_current(self, lookup: Lookup) -> bool:
         return lookup.runs is self.runs or all(run in lookup.runs for run in self.runs)
 

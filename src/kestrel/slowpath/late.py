@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +19,7 @@ from kestrel.archive.repeats import Sieve, Sightings, find_duplicates, is_unjudg
 from kestrel.archive.scan import Selection, in_turn
 from kestrel.archive.series import Integers, Series, distinct, sort_order
 from kestrel.archive.tally import caps_clicks, count_batches, prime_parts
-from kestrel.counting.definition import Counter, shifts
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import IDENTITY, Schedule
 from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
@@ -27,6 +28,7 @@ from kestrel.counting.text import Mask
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.blame import blaming, under_cap
 from kestrel.slowpath.imported import Imported
+from kestrel.slowpath.remembered import Remembered, comparing_keys
 from kestrel.storage.ranges import STRIPED_BYTES, Remote, prefetch
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
@@ -49,21 +51,21 @@ class LateRecords:
         records: Records,
         late: Mask,
         imported: Imported,
+        remembered: Remembered,
     ) -> None:
         self._store, self._settings, self._margin = store, settings, settings.dedup_minutes
         rows = late.nonzero()[0]
         self.rows: Integers = rows.take(sort_order(records.minute.take(rows)))
-        keys, self._index_keys = records.keys, records.keys.take(self.rows, axis=0)
-        if settings.later_salt:
-            keys = keys + shifts(records.columns().text("advertiser"), settings.later_salt.salt)
-        step = Sightings(keys, records.minute, records.position)
+        self._index_keys = records.keys.take(self.rows, axis=0)
+        step = Sightings(comparing_keys(records, settings), records.minute, records.position)
         self._own = step.take(self.rows)
         self._step, self._records = records, records.take(self.rows)
         self._click, (self._advertisers, self._advertiser) = self._records.click, self._records.advertisers
         self._names: list[str] = self._advertisers.to_pylist()
-        self._imported = imported
-        self._repeated = self._imported.may_hold(self._index_keys).nonzero()[0]
-        """The only ones that can have twins among the records that `imported` covers."""
+        self._imported, self._remembered = imported, remembered
+        is_open = ~self._among(remembered.repeated_in_minute)
+        self._open = is_open.nonzero()[0]
+        """Those whose verdicts a twin in the archive could still change."""
         self._sieve = Sieve(self._own.keys)
         nearby = Minutes.of(self._own.minute).widen(self._margin)
         self._files = {file.name: file for file in files if nearby.overlaps(file.start, file.end)}
@@ -71,9 +73,20 @@ class LateRecords:
         near = ~late & (step.minute <= self._own.minute[-1] + self._margin)
         on_time = step.take((near & self._sieve.passes(step.keys)).nonzero()[0])
         everyone = Sightings.join([self._own, on_time, *self._archived_twins()])
-        self.duplicate: Mask = everyone.duplicates(settings)[: len(rows)]
+        self.duplicate: Mask = everyone.duplicates(settings)[: len(rows)] | self._among(remembered.repeated)
         # A duplicate of a record in another minute adds no count, but its window's `through` must come to include it.
         self._marked: Mask = ~everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
+        self._marked &= is_open
+
+    @cached_property
+    def _repeated(self) -> Integers:
+        """The only open ones that can have twins among the records that `imported` covers."""
+        return self._open[self._imported.may_hold(self._index_keys.take(self._open, axis=0))]
+
+    def _among(self, positions: Integers) -> Mask:
+        found = np.zeros(len(self._step), np.bool_)
+        found[self._step.position.searchsorted(positions)] = True
+        return found.take(self.rows)
 
     def counts(self, schedule: Schedule) -> Series:
         """What they add to the exact counts. Ask for this before `marks` and `amended`."""
@@ -201,11 +214,12 @@ class LateRecords:
                 yield number, each, some
 
     def _may_have_twins(self, archive: FileRef) -> bool:
-        return not self._imported.covers(archive, archive.share) or len(self._near(archive, archive.share)) > 0
+        return len(self._near(archive, archive.share)) > 0
 
     def _near(self, records: FileRef | Group, share: Share | None) -> Integers:
-        """The late records that could have twins among those."""
+        """The late records that could have twins among those, unknown to the fold."""
+        if self._remembered.covers(records, share):
+            return np.arange(0)
         span = self._own.minute.searchsorted((records.start - self._margin, records.end + self._margin))
-        if self._imported.covers(records, share):
-            return self._repeated[slice(*self._repeated.searchsorted(span))]
-        return np.arange(*span)
+        some = self._repeated if self._imported.covers(records, share) else self._open
+        return some[slice(*some.searchsorted(span))]

@@ -41,6 +41,7 @@ from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.slowpath.imported import Imported
 from kestrel.slowpath.late import LateRecords
+from kestrel.slowpath.remembered import MOST_MINUTES, NOTHING_KNOWN, Memory, Remembered
 from kestrel.slowpath.subtotals import count_archive
 from kestrel.slowpath.tail import TailEvents, gather, size_of
 from kestrel.storage.store import FileStore
@@ -189,6 +190,7 @@ class _Folded(NamedTuple):
     records: Records | None
     through: int
     through_time: int
+    remembered: Remembered
 
 
 @dataclass
@@ -208,6 +210,7 @@ class _Rolling:
     basis: tuple[int, bool]
     """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
     imported: Imported
+    memory: Memory = field(default_factory=Memory)
     terms: object = None
     """The `_terms` of its last step."""
     is_aside: bool = False
@@ -246,8 +249,9 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         state.epoch, state.outdated_until = in_force, max([state.outdated_until, *counted_until])
     waiting, state.waiting, key = state.waiting, {}, (step.after, step.through, bool(earlier))
     spill_if_crowded(store, state.fold.ids)
+    state.memory.update(state.fold.ids, [*step.runs, *step.lineage.runs], step.closed_until)
     try:
-        records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
+        records, through, through_time, remembered = folded = waiting.get(key) or _fold_log(step, state, earlier)
     except DamagedRun as error:
         discard_run(error.path, error)
         raise
@@ -271,7 +275,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         postponed = judged & (records.minute < step.settings.dedup_start(step.closed_until) * step.defers)
         if (judged := judged & ~postponed).any():
             earlier_files = [file for file in step.files if step.lineage.takes_impressions or not file.share]
-            amendment = LateRecords(store, step.settings, earlier_files, records, judged, state.imported)
+            amendment = LateRecords(store, step.settings, earlier_files, records, judged, state.imported, remembered)
             records.duplicate[amendment.rows] = amendment.duplicate
             counts, amended = amendment.counts(step.schedule), amendment.amended()
             marks, runs = amendment.marks(through), amendment.amended_runs()
@@ -470,14 +474,24 @@ def _fold_log(step: Step, state: _Rolling, deferred: Sequence[ScanPart]) -> _Fol
         if reached != step.after + most and not step.may_lack_events:
             raise _gap(step)
         reached = step.through
+    remembered = NOTHING_KNOWN
     if records := packer.finish():
+        if _may_ask_fold(step, state):
+            remembered = state.memory.recall(state.fold.ids, records, step.closed_until)
         # Folding comes after packing, so that a rule judges each distinct value once and not each record.
         for start in range(records.position.searchsorted(state.through, "right"), len(records), FOLD_ROWS):
             found = _fold(step, state, records, rows := slice(start, start + FOLD_ROWS)) & DUPLICATE
             state.duplicates = np.concatenate([state.duplicates, records.position[rows][found.nonzero()]])
         records.duplicate[records.position.searchsorted(state.duplicates_in(step.after, reached))] = True
     state.through = max(state.through, reached)
-    return _Folded(records, reached, through_time)
+    return _Folded(records, reached, through_time, remembered)
+
+
+def _may_ask_fold(step: Step, state: _Rolling) -> bool:
+    """Whether it knows the records before the step's first, and no later ones."""
+    oldest = step.settings.dedup_start(step.closed_until) - MOST_MINUTES
+    lacks_files = any(each.end > oldest for each in step.absent)
+    return state.through == step.after and not (step.deferred or step.may_lack_events or lacks_files)
 
 
 def _entries(step: Step) -> Iterator[Entry]:
