@@ -44,11 +44,15 @@ class Sightings(NamedTuple):
         return Sightings(self.keys.take(rows, axis=0), self.minute.take(rows), self.position.take(rows))
 
     def duplicates(self, settings: Settings) -> Mask:
+        return self.duplicates_under(settings)[0]
+
+    def duplicates_under(self, *alternatives: Settings) -> list[Mask]:
         rows = suspects(self.keys)
         rows = rows.take(sort_order(self.position.take(rows)))
-        duplicate = np.zeros(len(self.position), np.bool_)
-        duplicate[rows] = Ids(settings).mark_keys(self.keys.take(rows, axis=0), self.minute.take(rows))
-        return duplicate
+        found = [np.zeros(len(self.position), np.bool_) for _ in alternatives]
+        for duplicate, settings in zip(found, alternatives, strict=True):
+            duplicate[rows] = Ids(settings).mark_keys(self.keys.take(rows, axis=0), self.minute.take(rows))
+        return found
 
 
 class Sieve:

@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import pyarrow as pa
@@ -23,10 +23,12 @@ from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import IDENTITY, Schedule
 from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
+from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.shares import Share
 from kestrel.counting.text import Mask
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.blame import blaming, under_cap
+from kestrel.slowpath.caps import KeptCaps
 from kestrel.slowpath.imported import Imported
 from kestrel.slowpath.remembered import Remembered, comparing_keys
 from kestrel.storage.ranges import STRIPED_BYTES, Remote, prefetch
@@ -56,27 +58,39 @@ class LateRecords:
         self._store, self._settings, self._margin = store, settings, settings.dedup_minutes
         rows = late.nonzero()[0]
         self.rows: Integers = rows.take(sort_order(records.minute.take(rows)))
-        self._index_keys = records.keys.take(self.rows, axis=0)
         step = Sightings(comparing_keys(records, settings), records.minute, records.position)
         self._own = step.take(self.rows)
-        self._step, self._records = records, records.take(self.rows)
-        self._click, (self._advertisers, self._advertiser) = self._records.click, self._records.advertisers
+        self._index_keys = records.keys.take(self.rows, axis=0) if settings.later_salt else self._own.keys
+        are_most = 2 * len(rows) > len(records)  # Then unpacking all the step's columns costs less than a copy.
+        self._columns = (
+            records.columns().pick(self.rows.astype(np.int32)) if are_most else records.take(self.rows).columns()
+        )
+        self._step, self._click, (self._advertisers, ranks) = records, self._columns.click, records.advertisers
+        self._advertiser = ranks.take(self.rows)
         self._names: list[str] = self._advertisers.to_pylist()
         self._imported, self._remembered = imported, remembered
         is_open = ~self._among(remembered.repeated_in_minute)
         self._open = is_open.nonzero()[0]
         """Those whose verdicts a twin in the archive could still change."""
-        self._sieve = Sieve(self._own.keys)
         nearby = Minutes.of(self._own.minute).widen(self._margin)
         self._files = {file.name: file for file in files if nearby.overlaps(file.start, file.end)}
 
         near = ~late & (step.minute <= self._own.minute[-1] + self._margin)
-        on_time = step.take((near & self._sieve.passes(step.keys)).nonzero()[0])
-        everyone = Sightings.join([self._own, on_time, *self._archived_twins()])
-        self.duplicate: Mask = everyone.duplicates(settings)[: len(rows)] | self._among(remembered.repeated)
+        on_time = [step.take((near & self._sieve.passes(step.keys)).nonzero()[0])] if near.any() else []
+        everyone = Sightings.join([self._own, *on_time, *self._archived_twins()])
+        duplicate, in_minute = everyone.duplicates_under(settings, replace(settings, dedup_window_ms=0))
+        self.duplicate: Mask = duplicate[: len(rows)] | self._among(remembered.repeated)
         # A duplicate of a record in another minute adds no count, but its window's `through` must come to include it.
-        self._marked: Mask = ~everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
-        self._marked &= is_open
+        self._marked: Mask = is_open & ~in_minute[: len(rows)]
+
+    @cached_property
+    def _sieve(self) -> Sieve:
+        return Sieve(self._own.keys)
+
+    @cached_property
+    def _windows(self) -> Integers:
+        """Those that are amended, in order. Each is its advertiser's rank, and then its minute in 32 bits."""
+        return distinct((self._advertiser.astype(np.int64) << 32 | self._own.minute)[self._marked])
 
     @cached_property
     def _repeated(self) -> Integers:
@@ -88,22 +102,34 @@ class LateRecords:
         found[self._step.position.searchsorted(positions)] = True
         return found.take(self.rows)
 
-    def counts(self, schedule: Schedule) -> Series:
+    def counts(self, schedule: Schedule, caps: KeptCaps) -> Series:
         """What they add to the exact counts. Ask for this before `marks` and `amended`."""
-        counter, counted = Counter(), ~self._duplicate_under(schedule)
-        late = self._records.columns()
+        counter, counted, late = Counter(), ~self._duplicate_under(schedule), self._columns
         clicks = under_cap(late, counted & self._click, schedule).nonzero()[0]
         if len(clicks) and caps_clicks(schedule):
-            minutes = Minutes.of(self._own.minute.take(clicks))
-            earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
-            files, verdicts = list(self._files.values()), None
-            parts = earlier.parts(self._store, files)
-            with blaming(late, clicks, CAP, self._margin):
-                if is_unjudged(earlier, parts, schedule):
-                    verdicts = find_duplicates(self._store, self._settings, files, earlier, schedule)
-                prime_parts(counter, earlier, parts, schedule, verdicts)
+            minute = self._own.minute.take(clicks)
+            counter = caps.counter(minute, partial(self._primed, schedule))
+            if len(others := clicks[~counter.has_kept(minute)]):
+                minutes = Minutes.of(self._own.minute.take(others))
+                with blaming(late, others, CAP, self._margin):
+                    self._prime(
+                        counter, Selection(minutes, advertisers=self._named(others), only_clicks=True), schedule
+                    )
         with blaming(late, clicks, "", self._margin):
             return count_batches(counter, [(late, counted)], schedule)[0]
+
+    def _primed(self, schedule: Schedule, minute: int) -> Counter | None:
+        """With all the minute's clicks. None if a plugin would then be called on those of other advertisers."""
+        if any(epoch.needs_screening() for *_, epoch in epoch_ranges(schedule, minute, minute + 1)):
+            return None
+        self._prime(counter := Counter(), Selection(Minutes(minute, minute + 1), only_clicks=True), schedule)
+        return counter
+
+    def _prime(self, counter: Counter, earlier: Selection, schedule: Schedule) -> None:
+        files, verdicts = list(self._files.values()), None
+        if is_unjudged(earlier, parts := earlier.parts(self._store, files), schedule):
+            verdicts = find_duplicates(self._store, self._settings, files, earlier, schedule)
+        prime_parts(counter, earlier, parts, schedule, verdicts)
 
     def _duplicate_under(self, schedule: Schedule) -> Mask:
         """The indexes know only ids, so for an identity of its own the advertisers' nearby records are all read."""
@@ -113,7 +139,7 @@ class LateRecords:
             self._marked[some] = True
             if not len(some := some[~identity.exempts(self._own.position[some])]):
                 continue
-            with blaming(self._records.columns(), some, IDENTITY, self._margin):
+            with blaming(self._columns, some, IDENTITY, self._margin):
                 nearby = Selection(Minutes.of(minute[some]).widen(self._margin), advertisers=self._named(some))
                 keys = keys_under(identity, self._step.columns(), salt, nearby.minutes.contains(self._step.minute))
                 step = Sightings(keys, self._step.minute, self._step.position)
@@ -127,10 +153,10 @@ class LateRecords:
 
     def marks(self, through: int) -> Series:
         """The windows that they amend."""
-        advertiser, minute = self._advertiser[self._marked], self._own.minute[self._marked]
+        advertiser, minute = np.divmod(self._windows, 2**32)
         table = pa.table(
             {
-                "advertiser": pa.DictionaryArray.from_arrays(advertiser, self._advertisers),
+                "advertiser": pa.DictionaryArray.from_arrays(advertiser.astype(np.int32), self._advertisers),
                 "minute": minute,
                 "version": np.zeros(len(minute), np.int64),
                 "through": np.full(len(minute), through),
@@ -140,7 +166,7 @@ class LateRecords:
 
     def amended(self) -> dict[str, tuple[int, int]]:
         """For each advertiser, a range of minutes that covers its marks."""
-        advertiser, minute = self._advertiser[self._marked], self._own.minute[self._marked]
+        advertiser, minute = np.divmod(self._windows, 2**32)
         starts, ends = np.full(len(self._names), END_OF_TIME), np.zeros(len(self._names), np.int64)
         np.minimum.at(starts, advertiser, minute)
         np.maximum.at(ends, advertiser, minute + 1)
@@ -149,8 +175,7 @@ class LateRecords:
 
     def amended_runs(self) -> dict[str, tuple[tuple[int, int], ...]]:
         """For advertisers whose marks lie apart, the runs of marked minutes. The oldest of very many are joined."""
-        marks = self._advertiser[self._marked].astype(np.int64) << 32 | self._own.minute[self._marked]
-        marks = distinct(marks)
+        marks = self._windows
         starts, ends = marks[np.diff(marks, prepend=-2) != 1], marks[np.diff(marks, append=-2) != 1] + 1
         ranks, firsts, counts = np.unique(starts >> 32, return_index=True, return_counts=True)
         runs, room = {}, _RUNS

@@ -39,6 +39,7 @@ from kestrel.counting.versions import duplicates_version
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
+from kestrel.slowpath.caps import KeptCaps
 from kestrel.slowpath.imported import Imported
 from kestrel.slowpath.late import LateRecords
 from kestrel.slowpath.remembered import MOST_MINUTES, NOTHING_KNOWN, Memory, Remembered
@@ -211,6 +212,7 @@ class _Rolling:
     """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
     imported: Imported
     memory: Memory = field(default_factory=Memory)
+    caps: KeptCaps = field(default_factory=KeptCaps)
     terms: object = None
     """The `_terms` of its last step."""
     is_aside: bool = False
@@ -260,6 +262,8 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     if records and (older := _older_minutes(step, records)) and older != step.older_minutes:
         raise NeedsOlderFiles(older)
 
+    # A step that defers leaves out some of its late clicks.
+    state.caps.begin(step.after, step.closed_until, (step.switched, [*step.schedule], step.defers and object()))
     files: list[FileRef] = []
     home = home_of(step.partition)
     amended, runs = {}, {}
@@ -277,7 +281,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
             earlier_files = [file for file in step.files if step.lineage.takes_impressions or not file.share]
             amendment = LateRecords(store, step.settings, earlier_files, records, judged, state.imported, remembered)
             records.duplicate[amendment.rows] = amendment.duplicate
-            counts, amended = amendment.counts(step.schedule), amendment.amended()
+            counts, amended = amendment.counts(step.schedule, state.caps), amendment.amended()
             marks, runs = amendment.marks(through), amendment.amended_runs()
             files += write_blocks(store, home, step.schedule, {"counts": counts, "marks": marks}, step_edges)
         held = _held(step, records, late)
@@ -291,6 +295,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     else:
         state.imported.add(step.after, through, step.closed_until, np.empty((0, 2), np.uint64))
     state.waiting = {}
+    state.caps.end(through)
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
         counter = _closing_counts(store, step, state, files)
