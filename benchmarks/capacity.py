@@ -7,6 +7,9 @@ The nodes get the first three of this process's cores, and the generator the res
 the generator from here, so that every version is measured alike. Other flags go to `kestrel bench`.
 It measures 90 s with late events, and begins 15 s before a closing, so that it meets two. --quick meets one, in 30 s.
 The rate is *carried*, and the exit status 0, if every count is right and freshness p99 is under a second.
+
+With --stall, all nodes stand still for 15 s across the first closing, and senders drop nothing. It then measures 180 s,
+and says how long after the stall the events that were due in each second had a p99 under a second again, for good.
 """
 
 import argparse
@@ -19,6 +22,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -42,6 +46,7 @@ SHAPES = {
 _RUN = "--history 0 --no-replay --warm-up 10s --settle 25s --give-up 3s"
 _LATENESS_S, _BEFORE_CLOSING_S, _READY_S = 10, 15, 42
 _START_S = 60
+_STALL_FROM_S, _STALL_S, _STALLED_RUN_S = 8, 15, 180
 
 
 class Nodes(NamedTuple):
@@ -133,6 +138,23 @@ def bench(nodes: Nodes, rate: int, shape: str, flags: list[str]) -> subprocess.C
     return done if done.stdout else sys.exit(done.stderr)
 
 
+def _stall(nodes: Nodes) -> None:
+    try:
+        for pid in nodes.pids:
+            os.killpg(pid, signal.SIGSTOP)
+        time.sleep(_STALL_S)
+    finally:
+        for pid in nodes.pids:
+            os.killpg(pid, signal.SIGCONT)
+
+
+def _fresh_after_stall(figures: dict) -> int | None:
+    """None if one of the last ten seconds was stale."""
+    stale = [each["second"] for each in figures["by_second"] if not 0 < (each["freshness_p99_ms"] or 0) < 1000]
+    fresh_from = max(stale, default=0) + 1
+    return fresh_from - _STALL_FROM_S - _STALL_S if fresh_from <= _STALLED_RUN_S - 10 else None
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
@@ -141,11 +163,20 @@ def main() -> int:
     parser.add_argument("--shape", choices=SHAPES, default="standard")
     parser.add_argument("--out", type=Path, help="append all the figures to this file, as a line of JSON")
     parser.add_argument("--quick", action="store_true", help="measure 30 s, which overstates capacity")
+    parser.add_argument("--stall", action="store_true", help="time the recovery from a stall of all nodes")
     add_cluster_flags(parser)
     args, bench_flags = parser.parse_known_args()
     with three_nodes(args) as nodes:
-        timing = [f"--start-at={next_start() * 1000}", f"--duration={30 if args.quick else 90}s"]
-        done = bench(nodes, args.rate, args.shape, [*timing, *bench_flags])
+        start = next_start()
+        timing = [f"--start-at={start * 1000}", f"--duration={30 if args.quick else 90}s"]
+        stalling = threading.Timer(start + _STALL_FROM_S - time.time(), _stall, [nodes])
+        if args.stall:
+            timing += [f"--duration={_STALLED_RUN_S}s", "--give-up=10m", "--settle=2m"]
+            stalling.start()
+        try:
+            done = bench(nodes, args.rate, args.shape, [*timing, *bench_flags])
+        finally:
+            stalling.cancel()
     figures = json.loads(done.stdout)
     if args.out:
         with args.out.open("a") as out:
@@ -153,6 +184,9 @@ def main() -> int:
     saved, freshness_ms = figures["saved_per_s"], (figures["freshness_ms"] or {}).get("p99") or math.inf
     cores = {kind: round(each, 2) for kind, each in figures["cores"].items() if each >= 0.02}
     is_carried = figures["ok"] and freshness_ms < 1000
+    if args.stall:
+        is_carried = figures["ok"] and (after_s := _fresh_after_stall(figures)) is not None
+        print(f"fresh {after_s} s after the stall" if is_carried else "NOT fresh again, or no score", end="; ")
     print(
         f"{'carried' if is_carried else 'NOT carried'}: offered {args.rate}, saved {saved} events/s,",
         f"freshness p99 {freshness_ms} ms, acknowledgement p50 {(figures['acknowledgement_ms'] or {}).get('p50')} ms,",

@@ -90,8 +90,8 @@ def measure(leader: Leader, share: float) -> None:
     checksum = xxhash.xxh32(b"".join(leader.store.path(file.name).read_bytes() for file in written)).hexdigest()
     print(
         f"{share:4.0%} late: {leader.seconds / leader.events * 1e9:5.0f} ns an event. In each of {steps_taken} steps:",
-        f"{probes // steps_taken} filters probed for {keys // steps_taken} keys, {columns // steps_taken} columns read.",
-        f"Checksum {checksum}",
+        f"{probes // steps_taken} filters probed for {keys // steps_taken} keys,",
+        f"{columns // steps_taken} columns read. Checksum {checksum}",
         flush=True,
     )
 
