@@ -239,7 +239,7 @@ class Ids:
         tables = [each for each in self._tables if each.end > start and each.start <= end]
         layouts = [each.layout() for each in (*tables, _Table(0, len(minute)))]  # Only the last is written to.
         _native.mark_ids(layouts, keys, minute, None, window, 0, lookup.flags)
-        return lookup.flags != 0
+        return lookup.flags.astype(np.bool_)
 
     @property
     def floor(self) -> int:
