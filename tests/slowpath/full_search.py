@@ -36,6 +36,10 @@ class _Compared(LateRecords):
 
 @contextmanager
 def beside_full_search() -> Iterator[None]:
-    """Caps are then kept for a single click, so that small histories use them."""
-    with patch("kestrel.slowpath.step.LateRecords", _Compared), patch.object(caps, "LEAST_CLICKS", 1):
+    """A single click then keeps a cap, and two records are an import, so that small histories use both."""
+    with (
+        patch("kestrel.slowpath.step.LateRecords", _Compared),
+        patch.object(caps, "LEAST_CLICKS", 1),
+        patch("kestrel.slowpath.imported.IMPORT_RECORDS", 2),
+    ):
         yield

@@ -22,11 +22,13 @@ IMPORT_RECORDS, IDLE_MINUTES = 1000, 30
 
 
 class Imported:
-    """It has the key of every late record of one log in the positions (after, through]."""
+    """It has the key of every late record of one log in the positions (after, through], and of the `learned`."""
 
     def __init__(self, share: Share | None, after: int, closed_until: int) -> None:
         self.share = share
         self.after = self.through = after
+        self.learned: set[tuple[str, int]] = set()
+        """Row groups that the worker had to read, each as its archive's name and its number."""
         self._filters: list[Bloom] = []
         self._room = 0
         self._closings = [(after, closed_until)]
@@ -40,10 +42,26 @@ class Imported:
         """Takes the keys of all late records of a step."""
         if len(keys) >= IMPORT_RECORDS:
             self._busy_at = closed_until
-        if not after <= self.through < through or len(keys) > self._room + sum(LEVELS[len(self._filters) :]):
+        if not after <= self.through < through or not self._has_room(len(keys)):
             return
         if closed_until > self._closings[-1][1]:
             self._closings.append((self.through, closed_until))
+        self._add(keys)
+        self.through = through
+
+    def would_learn(self, group: Group, probed: int) -> bool:
+        """For a row group that must be read, since its filter has passed some of so many keys."""
+        return probed >= IMPORT_RECORDS and self._has_room(group.rows)
+
+    def learn(self, archive: str, number: int, keys: Keys) -> None:
+        """Takes all the keys of a row group."""
+        self._add(keys)
+        self.learned.add((archive, number))
+
+    def _has_room(self, keys: int) -> bool:
+        return keys <= self._room + sum(LEVELS[len(self._filters) :])
+
+    def _add(self, keys: Keys) -> None:
         while len(keys):
             if not self._room:
                 self._room = LEVELS[len(self._filters)]
@@ -51,7 +69,6 @@ class Imported:
             some, keys = keys[: self._room], keys[self._room :]
             self._filters[-1].add(some)
             self._room -= len(some)
-        self.through = through
 
     def covers(self, records: FileRef | Group, share: Share | None) -> bool:
         """Whether it has all their keys."""

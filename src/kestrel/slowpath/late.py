@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -16,10 +17,10 @@ from kestrel.archive.minutes import Minutes
 from kestrel.archive.parquet import Group
 from kestrel.archive.records import Records
 from kestrel.archive.repeats import Sieve, Sightings, find_duplicates, is_unjudged
-from kestrel.archive.scan import Selection, in_turn
+from kestrel.archive.scan import Reading, ScanPart, Selection, in_turn
 from kestrel.archive.series import Integers, Series, distinct, sort_order
 from kestrel.archive.tally import caps_clicks, count_batches, prime_parts
-from kestrel.counting.definition import Counter
+from kestrel.counting.definition import Counter, id_keys
 from kestrel.counting.epoch import IDENTITY, Schedule
 from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
@@ -37,6 +38,18 @@ from kestrel.timeline.files import FileRef
 
 _RUNS, _RUNS_EACH = 8192, 64
 """They bound a cutover's size, and the work of those who follow it."""
+
+
+class _Hit(NamedTuple):
+    """A row group that may hold twins."""
+
+    archive: FileRef
+    number: int
+    group: Group
+    late: Integers
+    """The late records whose twins those may be."""
+    probed: int
+    """For so many of the late records."""
 
 
 class LateRecords:
@@ -94,7 +107,7 @@ class LateRecords:
 
     @cached_property
     def _repeated(self) -> Integers:
-        """The only open ones that can have twins among the records that `imported` covers."""
+        """The only open ones that can have twins among the records that `imported` has."""
         return self._open[self._imported.may_hold(self._index_keys.take(self._open, axis=0))]
 
     def _among(self, positions: Integers) -> Mask:
@@ -200,13 +213,24 @@ class LateRecords:
             for _, each, some in self._candidates(archive, path)
             for extent in index.probed_ranges(path, each, self._index_keys.take(some, axis=0))
         )
-        hits = [(each[0], *hit) for each in zip(archives, indexes, strict=True) for hit in self._probe(*each)]
-        paths = self._sources([(archive, group) for archive, _, group, _ in hits])
-        parts = in_turn([(path, number, group) for path, (_, number, group, _) in zip(paths, hits, strict=True)])
-        for part, (*_, some) in zip(parts, hits, strict=True):
-            minutes = Minutes.of(self._own.minute.take(some)).widen(self._margin)
-            reading = Selection(minutes, advertisers=self._named(some)).open(part)
-            yield self._sieve.sift(Sightings.of(reading, self._settings.comparing_salt))
+        hits = [hit for each in zip(archives, indexes, strict=True) for hit in self._probe(*each)]
+        paths = self._sources([(hit.archive, hit.group) for hit in hits])
+        parts = in_turn([(path, hit.number, hit.group) for path, hit in zip(paths, hits, strict=True)])
+        for part, hit in zip(parts, hits, strict=True):
+            yield self._sieve.sift(self._read(part, hit))
+
+    def _read(self, part: ScanPart, hit: _Hit) -> Sightings:
+        """A row group that is probed for many keys soon has a false hit. Its keys then spare it most further probes."""
+        settings, imported = self._settings, self._imported
+        if self._is_imported(hit.archive, hit.number, hit.group) or not imported.would_learn(hit.group, hit.probed):
+            minutes = Minutes.of(self._own.minute.take(hit.late)).widen(self._margin)
+            return Sightings.of(
+                Selection(minutes, advertisers=self._named(hit.late)).open(part), settings.comparing_salt
+            )
+        whole = Sightings.of(reading := Reading(part), settings.comparing_salt)
+        index_keys = id_keys(reading.events(), settings.salt) if settings.later_salt else whole.keys
+        imported.learn(hit.archive.name, hit.number, index_keys)
+        return whole
 
     def _sources(self, groups: Sequence[tuple[FileRef, Group]]) -> list[Source]:
         """A large archive is not fetched for a few of its row groups. New stripes would all fetch their home's."""
@@ -219,18 +243,17 @@ class LateRecords:
         others = iter(store.sources(archive for archive, _ in groups if archive.name not in remote))
         return [remote.get(archive.name) or next(others) for archive, _ in groups]
 
-    def _probe(self, archive: FileRef, path: Source) -> Iterator[tuple[int, Group, Integers]]:
-        """The row groups of one archive that may hold twins, each with the late records whose twins those may be."""
+    def _probe(self, archive: FileRef, path: Source) -> Iterator[_Hit]:
         with FrameReader(path) as file:
             for number, each, some in self._candidates(archive, path):
                 if (hit := index.probe(file, each, self._index_keys.take(some, axis=0))).any():
-                    yield number, each.group, some[hit]
+                    yield _Hit(archive, number, each.group, some[hit], len(some))
 
     def _candidates(self, archive: FileRef, path: Source) -> Iterator[tuple[int, index.Filter, Integers]]:
         """The filters of one index that must be probed, each with the late records to probe it for."""
         for number, each in enumerate(index.filters_of(path)):
             group = each.group
-            if not len(some := self._near(group, archive.share)):
+            if not len(some := self._near(group, archive.share, self._is_imported(archive, number, group))):
                 continue
             advertiser, fits = self._advertiser.take(some), self._click.take(some) == group.clicks
             fits &= advertiser >= bisect_left(self._names, group.lowest_advertiser)
@@ -239,12 +262,15 @@ class LateRecords:
                 yield number, each, some
 
     def _may_have_twins(self, archive: FileRef) -> bool:
-        return len(self._near(archive, archive.share)) > 0
+        return len(self._near(archive, archive.share, self._imported.covers(archive, archive.share))) > 0
 
-    def _near(self, records: FileRef | Group, share: Share | None) -> Integers:
+    def _is_imported(self, archive: FileRef, number: int, group: Group) -> bool:
+        return (archive.name, number) in self._imported.learned or self._imported.covers(group, archive.share)
+
+    def _near(self, records: FileRef | Group, share: Share | None, are_imported: bool) -> Integers:
         """The late records that could have twins among those, unknown to the fold."""
         if self._remembered.covers(records, share):
             return np.arange(0)
         span = self._own.minute.searchsorted((records.start - self._margin, records.end + self._margin))
-        some = self._repeated if self._imported.covers(records, share) else self._open
+        some = self._repeated if are_imported else self._open
         return some[slice(*some.searchsorted(span))]
