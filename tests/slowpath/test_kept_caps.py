@@ -66,3 +66,19 @@ def test_kept_caps_give_the_counts_of_a_recount(tmp_path: Path, tiny_sizes, seed
                 world.replay(Rules(max_clicks_per_user=random.choice([None, 1, 3])), MINUTE - random.randrange(5))
             world.settle()
             world.check()
+
+
+def test_caps_are_read_again_once_a_replay_has_changed_their_minutes_rules(tmp_path: Path) -> None:
+    """The new rules block the first clicks, which therefore use up no cap."""
+    world = World(tmp_path, rules=Rules(max_clicks_per_user=1))
+    world.begin(Rules(max_clicks_per_user=1, block_publishers=("bad",)), MINUTE)
+    world.activate()
+    world.wait(5)
+    world.settle()
+    for publisher in "bad", "good":
+        users = (f"u{number}" for number in range(caps.LEAST_CLICKS))
+        world.send(*(event(publisher + user, MINUTE, "click", user=user, publisher=publisher) for user in users))
+        world.settle()
+        if world.timeline.replay:
+            world.switch()
+    world.check()

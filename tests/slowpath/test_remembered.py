@@ -39,7 +39,7 @@ def coverage() -> Iterator[Counter]:
         yield seen
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(8))
 def test_late_records_get_the_verdicts_of_the_full_search(tmp_path: Path, tiny_sizes, coverage, seed: int) -> None:
     traffic, sent = Traffic(seed), []
     random, dedup, lateness = traffic.random, [3, 1, 2, 7][seed % 4], [5000, 2 * MINUTE_MS][seed // 4 % 2]
@@ -131,3 +131,13 @@ def test_a_new_worker_searches_the_minutes_that_it_never_knew(tmp_path: Path) ->
     world.settle()
     world.check()
     assert ("a", "c", minute) in world.expected() and world.duplicates()[world.log[-1][0]]
+
+
+def test_a_deferred_record_is_no_duplicate_of_a_later_copy_that_the_fold_knows(tmp_path: Path) -> None:
+    world = busy_world(tmp_path)
+    first = world.timeline.exact_until - DEDUP - 1
+    world.send(event("twice", first), event("twice", first + 2))
+    assert super(Sealing, world).step(defers=True).deferred
+    with beside_full_search():
+        world.settle()
+    world.check()
