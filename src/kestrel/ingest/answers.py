@@ -2,11 +2,11 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from http import HTTPStatus
-from itertools import accumulate, starmap
+from itertools import accumulate, compress, starmap
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -130,6 +130,24 @@ def _all_saved(counts: list[int], mark: str | None) -> list[bytes]:
     return list(map(bodies.__getitem__, counts))
 
 
+class _Late(NamedTuple):
+    """A batch with pending events."""
+
+    log_and_run: tuple[int, int]
+    position: int
+    requests: bytes
+    """For each request, whether it has any of them."""
+
+
+class Answers(NamedTuple):
+    saved: list[Exchange]
+    """Wholly, with the JSON in `bodies`."""
+    bodies: list[bytes]
+    late: dict[Exchange, Response]
+    """Their events are all saved or pending. Many have the same response."""
+    others: list[tuple[Exchange, Response]]
+
+
 class RequestGroup:
     """Usually every event is saved and all results come together. Then no event is looked at again."""
 
@@ -165,9 +183,10 @@ class RequestGroup:
         self._looked_with = -1
         """How many batches were unsettled then."""
         self._unusual = set(invalid)
+        """The requests with an event that is neither saved nor pending."""
         self._have_moved: bool | None = None
         """Whether all events that were not taken went to logs that a resize has stopped."""
-        self._positions: dict[int, dict[tuple[int, int], tuple[int, int]]] = {}
+        self._late: list[_Late] = []
         self._reached: dict[tuple[int, int], int] = {}
         """The highest position that was acknowledged, by log and run."""
         self._reached_at = 0
@@ -237,19 +256,47 @@ class RequestGroup:
             self._unanswered.remove(index)
         return self._mixed_answer(index)
 
-    def take_answers(self) -> tuple[list[Exchange], list[bytes], list[tuple[Exchange, Response]]]:
-        """For the requests that have all their results: those that are wholly saved with their JSON, and the others."""
-        exchanges, counts, others = self.exchanges, self._counts, []
-        if self.unsettled or self._unusual or self._unanswered is not None:
+    def take_answers(self) -> Answers:
+        """For the requests that have all their results."""
+        exchanges, counts, late, others = self.exchanges, self._counts, {}, []
+        if self.unsettled or self._unusual or self._late or self._unanswered is not None:
             ready = self._take_ready()
             if self.types_read is not None and not self.types_read.done():
                 self.types_read.add_done_callback(partial(self._answer_late, self._mistyped.intersection(ready)))
                 ready = [index for index in ready if index not in self._mistyped]
             others = [(exchanges[index], self._mixed_answer(index)) for index in ready if index in self._unusual]
             ready = [index for index in ready if index not in self._unusual]
+            if self._late and ready:
+                late = self._late_answers(ready)
+                ready = [index for index in ready if exchanges[index] not in late]
             exchanges, counts = [exchanges[index] for index in ready], [counts[index] for index in ready]
         _OUTCOMES["saved"].inc(sum(counts))
-        return exchanges, _all_saved(counts, self._current_mark()) if counts else [], others
+        return Answers(exchanges, _all_saved(counts, self._current_mark()) if counts else [], late, others)
+
+    def _late_answers(self, ready: list[int]) -> dict[Exchange, Response]:
+        """For those with pending events. A cluster that is behind has little else, so equal answers are made once."""
+        codes, bounds, mark = self._codes.tobytes(), self._bounds.tolist(), self._current_mark()
+        batches = list(zip(*(each.requests for each in self._late), strict=True))
+        receipt_for = cache(self._receipt)
+
+        @cache
+        def respond(own: bytes, is_in_batch: tuple[int, ...]) -> Response:
+            pending = list(compress(range(len(own)), own))
+            return Answer(len(own) - len(pending), pending, receipt=receipt_for(is_in_batch), mark=mark).response()
+
+        answered = {index: codes[bounds[index] : bounds[index + 1]] for index in ready if 1 in batches[index]}
+        everything = b"".join(answered.values())
+        _OUTCOMES["saved"].inc(everything.count(Outcome.SAVED))
+        _OUTCOMES["pending"].inc(everything.count(Outcome.PENDING))
+        return {self.exchanges[index]: respond(own, batches[index]) for index, own in answered.items()}
+
+    def _receipt(self, is_in_batch: Iterable[int]) -> str | None:
+        """For a request with pending events in those of `_late`."""
+        positions: dict[tuple[int, int], tuple[int, int]] = {}
+        for key, position, _ in compress(self._late, is_in_batch):
+            known = positions.get(key)
+            positions[key] = (min(known[0], position), max(known[1], position)) if known else (position, position)
+        return self._context.issue_receipt(self._reached_at, positions) if positions else None
 
     def _current_mark(self) -> str | None:
         """One for all the requests that are answered together, so it may name logs that have none of one's events."""
@@ -277,10 +324,14 @@ class RequestGroup:
         return [index for index in unanswered if index not in waiting]
 
     def _requests_of(self, ordinals: NDArray[np.uint32]) -> list[int]:
-        """The ordinals are in order."""
-        before = ordinals.searchsorted(self._bounds)
-        requests: list[int] = (before[1:] != before[:-1]).nonzero()[0].tolist()
+        requests: list[int] = self._having(ordinals).nonzero()[0].tolist()
         return requests
+
+    def _having(self, ordinals: NDArray[np.uint32]) -> NDArray[np.bool_]:
+        """Which requests have any of them. The ordinals are in order."""
+        before = ordinals.searchsorted(self._bounds)
+        having: NDArray[np.bool_] = before[1:] != before[:-1]
+        return having
 
     def _note_outcomes(self, batch: PartitionBatch, result: Result, cause: str) -> None:
         chunk, ordinals = batch.chunk, batch.chunk.ordinals
@@ -298,11 +349,10 @@ class RequestGroup:
         if cause == surges.CAUSE:
             self.surging.update(self.exchanges[index] for index in self._requests_of(ordinals))
         self._codes[ordinals] = codes
-        self._unusual.update(self._requests_of(ordinals[codes.nonzero()[0]]))
-        for request in self._requests_of(ordinals[codes == Outcome.PENDING.value]):
-            positions, key = self._positions.setdefault(request, {}), (chunk.partition, result.run)
-            known = result.position, *positions.get(key, ())
-            positions[key] = min(known), max(known)
+        if len(unusual := ordinals[codes > Outcome.PENDING.value]):
+            self._unusual.update(self._requests_of(unusual))
+        if len(pending := ordinals[codes == Outcome.PENDING.value]):
+            self._late.append(_Late((chunk.partition, result.run), result.position, self._having(pending).tobytes()))
 
     def _mixed_answer(self, index: int) -> Response:
         request, invalid = self.exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
@@ -328,14 +378,13 @@ class RequestGroup:
                 self._context.rejections.note(request.caller, code.name.lower(), reason, len(indexes), text)
                 rejected += [Rejection(index, reason, code == Outcome.TOO_NEW) for index in indexes]
                 rejected.sort(key=attrgetter("index"))
-        positions = self._positions.get(index)
         answer = Answer(
             codes.count(Outcome.SAVED) - invalid_count,
             having(Outcome.PENDING),
             having(Outcome.REFUSED),
             having(_UNCONFIRMED),
             rejected,
-            self._context.issue_receipt(self._reached_at, positions) if positions else None,
+            self._receipt(each.requests[index] for each in self._late),
         )
         answer.mark = self._current_mark() if answer.saved or answer.pending else None
         if (answer.refused or answer.unconfirmed) and (date := request.headers.get("date")):

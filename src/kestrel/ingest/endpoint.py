@@ -385,8 +385,10 @@ class Ingest:
         for group, began in [each for each in self._groups.items() if not each[0].unsettled or each[1] < partly_before]:
             if not group.unsettled:
                 metrics.ACKNOWLEDGE_SECONDS.observe(self._clock() - self._groups.pop(group))
-            saved, answers, others = group.take_answers()
+            saved, answers, late, others = group.take_answers()
             self.batch.respond_ok(saved, answers)
+            if late:
+                self.batch.respond([*late], [*late.values()])
             for exchange, response in others:
                 if exchange in group.surging and type(exchange) is not Hurried:  # Its sender would be back at once.
                     pause_s = min(began + EARLIEST_REFUSAL_S - self._clock(), REFUSE_AFTER_S - exchange.waited_s())

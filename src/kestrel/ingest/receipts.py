@@ -43,9 +43,10 @@ class Receipts:
             prefix, content = _FORMAT_3, (self._cluster, time, places)
         else:
             by_log: _ByLog = {}
-            for log, _ in positions:
-                ends = [end for key, each in positions.items() if key[0] == log for end in each]
-                by_log[log] = ends[0] if min(ends) == max(ends) else (min(ends), max(ends))
+            for (log, _), (first, last) in positions.items():
+                if (known := by_log.get(log)) is not None:
+                    first, last = min(first, _ends(known)[0]), max(last, _ends(known)[1])
+                by_log[log] = first if first == last else (first, last)
             prefix, content = _FORMAT_2, (self._cluster, by_log)
         return self._signer.sign(prefix + encode(msgspec.msgpack.encode(content)))
 
@@ -87,6 +88,10 @@ class Receipts:
         return await self._leaders.call(home_of(question.partition), question, int, _ASK_TIMEOUT_S) >= question.position
 
 
+def _ends(positions: int | tuple[int, int]) -> tuple[int, int]:
+    return (positions, positions) if isinstance(positions, int) else positions
+
+
 def _questions(by_log: _ByLog) -> list[Archived]:
-    ends = {log: (each, each) if isinstance(each, int) else each for log, each in by_log.items()}
+    ends = {log: _ends(each) for log, each in by_log.items()}
     return [Archived(log, last, first) for log, (first, last) in ends.items()]
