@@ -191,6 +191,9 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 - [Rounds that don't wait for the slowest stripe](rounds-without-the-slowest.md)
 - [Thin homes](thin-homes.md)
 - [Spreading a flood sooner](opening-stripes-sooner.md)
+- [Fresh near capacity](fresh-near-capacity.md)
+- [Reused log files](reused-log-files.md)
+- [Cheap late events](cheap-late-events.md)
 - [Where the time goes, at full size](where-the-time-goes.md)
 - [A spread cluster on many machines](growth-on-many-machines.md)
 

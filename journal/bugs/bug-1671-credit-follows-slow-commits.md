@@ -1,6 +1,6 @@
 # If every commit takes over 0.4 s, credit shrinks until most events are refused
 
-- **Status:** open. It costs throughput, and loses nothing. Credit doubles again every 0.4 s once commits are quick.
+- **Status:** fixed for commits of up to 0.6 s, since a log now [takes twice its credit](../fresh-near-capacity.md) before the first refusal. In the model, all events are then saved at 0.5 and 0.6 s, 40% at 0.7 s, and 32% at 0.8 s. The rest is open, as follows. It costs throughput, and loses nothing. Credit doubles again every 0.4 s once commits are quick.
 - **Found** in the model of one gateway, while tracing [bug 1670](bug-1670-window-held-gateways-at-70-percent.md). Real nodes show it too.
 - **How it shows:** with commits of 0.5 s, a gateway that was 56% busy saved 32% of its events. With 0.8 s it saved 23%. Without credit, it saved all of them in both cases.
 - **Cause:** a leader whose parts wait over 0.25 s grants what it has just saved in 0.4 s. That bounds a queue. But if each commit takes longer than that whatever the load, less is saved in the next interval, and so on down to 256 KiB.
