@@ -2,8 +2,8 @@
 
 import random
 
-from kestrel.fair import FairQueue
-from kestrel.overload import Level, Overload, patience_s
+from kestrel.load.fair import FairQueue
+from kestrel.load.overload import Level, Overload, patience_s
 
 
 def levels(overload, waits_s, start=0.0):

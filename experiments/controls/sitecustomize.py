@@ -20,13 +20,13 @@ def without_arrivals():
 
 
 def without_window():
-    from kestrel.ingest.window import MOST_IN_A_TURN, Window
+    from kestrel.load.window import MOST_IN_A_TURN, Window
 
     Window.room = MOST_IN_A_TURN
 
 
 def without_credits():
-    from kestrel.partition.credits import Credits
+    from kestrel.load.credits import Credits
 
     Credits.saved = lambda *_: None
 

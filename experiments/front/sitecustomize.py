@@ -11,8 +11,8 @@ import sys
 
 without = os.environ.get("WITHOUT", "").split(",")
 if "kestrel.gateway.serving_process" in sys.orig_argv or sys.orig_argv[1:4] == ["-m", "kestrel", "node"]:
-    from kestrel.gateway import strain
     from kestrel.http import frames, outbox
+    from kestrel.load import strain
     from kestrel.net import connection
 
     if "strain" in without:

@@ -24,8 +24,8 @@ from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.rejections import Rejections
 from kestrel.ingest.spreading import Spreading
+from kestrel.load.overload import Overload
 from kestrel.log.route import Route, Voter
-from kestrel.overload import Overload
 from kestrel.partition.submit import Archived, Outcome, Part, Result, Submit, Submitted
 from kestrel.settings import Settings
 from tests.gateway.harness import SECRET, running

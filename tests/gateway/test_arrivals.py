@@ -6,7 +6,7 @@ import pytest
 
 from kestrel.http.arrivals import Arrivals, client_of
 from kestrel.http.gate import Gate
-from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+from kestrel.load.overload import REFUSE_AFTER_S, TARGET_S
 from tests.gateway.harness import request
 
 SERVING_S, REFUSING_S = 0.001, 0.0001

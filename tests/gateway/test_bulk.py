@@ -15,7 +15,7 @@ from kestrel.http import connection
 from kestrel.http.api import Sender
 from kestrel.ingest import admission, bulk
 from kestrel.ingest.bulk import Bulk
-from kestrel.ingest.window import Window
+from kestrel.load.window import Window
 from tests.gateway.harness import eventually, request
 from tests.gateway.stage import Stage, event, ndjson
 from tests.launch.certificates import make_certificates

@@ -8,7 +8,7 @@ import zstandard
 from kestrel import limits
 from kestrel.http.tokens import Signer
 from kestrel.ingest.receipts import Receipts
-from kestrel.ingest.window import Window
+from kestrel.load.window import Window
 from kestrel.partition.submit import MOVED, Result
 from tests.gateway.harness import SECRET, eventually, request
 from tests.gateway.stage import Session, Stage, event, ndjson

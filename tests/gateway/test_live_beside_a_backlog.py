@@ -8,7 +8,7 @@ from unittest.mock import patch
 import pytest
 
 from kestrel.counting.decode import Router
-from kestrel.ingest import window
+from kestrel.load import window
 from tests.gateway.stage import ADVERTISERS, NOW, PARTITIONS
 from tests.gateway.test_overload_by_a_surge import body_of, send
 from tests.simulator import crowd

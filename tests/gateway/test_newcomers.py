@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from kestrel.http.arrivals import Arrivals
-from kestrel.overload import TARGET_S
+from kestrel.load.overload import TARGET_S
 
 ACCEPT_S, REFUSE_S, OPEN_S, ANSWER_S = 60e-6, 60e-6, 350e-6, 550e-6
 """With a third of a core."""

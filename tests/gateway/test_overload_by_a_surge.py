@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from kestrel.ingest.surges import SurgeLimit
+from kestrel.load.surges import SurgeLimit
 from tests.gateway.stage import ADVERTISERS, NOW, PARTITIONS
 from tests.gateway.test_slow_commits import on_virtual_time
 from tests.simulator.crowd import SAVE_S, Crowd, CrowdedWorld

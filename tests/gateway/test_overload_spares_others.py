@@ -9,12 +9,12 @@ from kestrel import limits
 from kestrel.counting.fold import Fold
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.state import State
+from kestrel.load.credits import BACKLOGGED_BYTES, Credits
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.messages import Fitness
 from kestrel.log.peer import Peer
 from kestrel.partition.admission import pressure
-from kestrel.partition.credits import BACKLOGGED_BYTES, Credits
 from kestrel.settings import Settings
 from tests.counting.traffic import MINUTE, event, rows_of
 

@@ -7,7 +7,7 @@ import pytest
 from kestrel import limits
 from kestrel.counting.decode import Chunk, partition_of
 from kestrel.ingest.dispatch import PROBE_AGAIN_S, PROBE_S, Dispatcher, PartitionBatch
-from kestrel.ingest.window import Window
+from kestrel.load.window import Window
 from kestrel.partition.submit import Result, Submitted
 from tests.gateway.harness import eventually, request
 from tests.gateway.stage import PARTITIONS, event, ndjson

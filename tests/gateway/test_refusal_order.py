@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from kestrel.ingest.admission import Admission
-from kestrel.overload import REFUSE_AFTER_S, Level
+from kestrel.load.overload import REFUSE_AFTER_S, Level
 
 
 def arrival(connection, waited_s, body, origin="address"):

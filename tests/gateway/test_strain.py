@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.gateway.strain import Strain
+from kestrel.load.strain import Strain
 
 
 def after(strain: Strain, start: float, seconds: float, share: float, runnable_s: float = 0.0) -> float:

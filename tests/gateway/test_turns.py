@@ -12,8 +12,8 @@ from kestrel.http.api import Sender
 from kestrel.ingest import dispatch
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.linger import Linger
-from kestrel.ingest.window import MOST_IN_A_TURN, TARGET_S, Window
-from kestrel.partition.credits import BACKLOGGED_BYTES, Credits
+from kestrel.load.credits import BACKLOGGED_BYTES, Credits
+from kestrel.load.window import MOST_IN_A_TURN, TARGET_S, Window
 from kestrel.partition.gathering import Gathering
 from kestrel.partition.submit import Result, Submitted
 from kestrel.times import TICK_S

@@ -1,6 +1,6 @@
 """In a flood of connections, a request that has already waited is admitted although saving is slow."""
 
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from tests.gateway.test_newcomers import Gateway
 from tests.known_bugs.expecting import known_bug, require
 

@@ -1,6 +1,6 @@
 import random
 
-from kestrel.workers.budget import MIB, Budget
+from kestrel.load.budget import MIB, Budget
 
 TICK = 0.02
 

@@ -17,8 +17,8 @@ import pytest
 
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
+from kestrel.load.overload import Level, Overload
 from kestrel.log.timing import Now
-from kestrel.overload import Level, Overload
 from kestrel.storage.bucket import TRAFFIC, Bucket
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef

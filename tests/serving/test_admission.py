@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import pytest
 
 from kestrel.errors import Overloaded
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.serving.admission import FAIR_SHARE, QUANTUM, SHEDDING_PER_S, Admission
 from kestrel.times import TICK_S
 

@@ -18,8 +18,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from kestrel.errors import Overloaded
+from kestrel.load.overload import Level
 from kestrel.names import partition_of
-from kestrel.overload import Level
 from kestrel.serving import calendar, direct, exact, publish, stream, tops
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.poll import Poll

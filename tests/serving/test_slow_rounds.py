@@ -8,7 +8,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.errors import Overloaded
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.serving import direct, source
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query

@@ -24,8 +24,8 @@ from kestrel.ingest.answers import Context
 from kestrel.ingest.bodies import Form
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.rejections import Rejections
-from kestrel.overload import Level, Overload
-from kestrel.partition.credits import Credits
+from kestrel.load.credits import Credits
+from kestrel.load.overload import Level, Overload
 from kestrel.partition.submit import Result, Submitted
 from kestrel.settings import Settings
 from tests.gateway.stage import ADVERTISERS, NOW, PARTITIONS

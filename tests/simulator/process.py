@@ -17,11 +17,11 @@ from kestrel.cluster.view import ClusterView
 from kestrel.epochs import shares
 from kestrel.epochs.staging import Task, run_task
 from kestrel.errors import JobKilled, KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
+from kestrel.load.overload import Overload
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.meta.store import Item
 from kestrel.node.node import Node
-from kestrel.overload import Overload
 from kestrel.partition.replication import Replication
 from kestrel.partition.submit import Submit
 from kestrel.serving import direct

@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from kestrel.ingest.bulk import Bulk
-from kestrel.ingest.window import Window
 from kestrel.limits import MIB
+from kestrel.load.window import Window
 from tests.simulator.crowd import Crowd, simulate_crowd
 
 SIZES = [(3000, 10_000), (1000, 60_000), (500, 300_000), (120, 1_800_000), (16, 16 * MIB)]

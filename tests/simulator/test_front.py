@@ -6,11 +6,11 @@ from unittest.mock import patch
 import pytest
 
 from kestrel import limits
-from kestrel.fair import FairQueue
 from kestrel.ingest import admission, dispatch
 from kestrel.ingest.admission import Admission
-from kestrel.overload import Overload
-from kestrel.partition.credits import Credits
+from kestrel.load.credits import Credits
+from kestrel.load.fair import FairQueue
+from kestrel.load.overload import Overload
 from tests.simulator.front import TROUBLES, simulate_front
 from tests.simulator.oracle import Broken
 

@@ -12,9 +12,9 @@ from msgspec import Struct
 from kestrel import levels
 from kestrel.cluster.config import TlsFiles
 from kestrel.http.tokens import Probation
+from kestrel.load.overload import Level
 from kestrel.log.route import Route
 from kestrel.net.admission import Origin
-from kestrel.overload import Level
 from kestrel.settings import Settings
 from kestrel.times import ANY_TIME, ClockBounds
 

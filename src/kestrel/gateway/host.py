@@ -20,9 +20,9 @@ if TYPE_CHECKING:
     from kestrel.http.api import Api
     from kestrel.ingest.rejections import Rejections
     from kestrel.keyring import Keyring
+    from kestrel.load.overload import Overload
     from kestrel.net.certificates import Certificates
     from kestrel.net.rpc import Network
-    from kestrel.overload import Overload
     from kestrel.partition.replication import Replication
     from kestrel.partition.shard import Shard
     from kestrel.storage.wal import Wal

@@ -17,12 +17,12 @@ from kestrel.cluster.config import Role
 from kestrel.gateway.briefing import BRIEF_EVERY_S, Briefing, Report, Setup
 from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
-from kestrel.gateway.strain import Strain
 from kestrel.gateway.supervisor import Supervisor
 from kestrel.http.preconditions import Delay
 from kestrel.http.server import Server
 from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch, usable_descriptors
+from kestrel.load.strain import Strain
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
 from kestrel.serving.reads import Reads
 from kestrel.times import until_tick

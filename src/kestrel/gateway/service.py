@@ -41,7 +41,7 @@ from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.spreading import Spreading
 from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.ingest.types import ClusterTypes
-from kestrel.overload import Level
+from kestrel.load.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
 _LIVE = json_response({"live": True})

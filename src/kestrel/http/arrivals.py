@@ -14,7 +14,7 @@ from operator import attrgetter
 
 from msgspec import Struct
 
-from kestrel.overload import CROWD, EARLIEST_REFUSAL_S, REFUSE_AFTER_S, TARGET_S
+from kestrel.load.overload import CROWD, EARLIEST_REFUSAL_S, REFUSE_AFTER_S, TARGET_S
 
 _SHORTEST_SLICE_S, SLICE_S = TARGET_S / 10, TARGET_S / 2
 _URGENT_S = 4 * TARGET_S

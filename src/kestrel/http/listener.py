@@ -14,7 +14,7 @@ from functools import cache
 from kestrel import limits, metrics
 from kestrel.http.arrivals import Arrivals
 from kestrel.http.gate import CROWD, Gate
-from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+from kestrel.load.overload import REFUSE_AFTER_S, TARGET_S
 
 _NARROW_BACKLOG, _FEW = 256, 64
 """Behind a narrow gate, no more wait in the kernel, and unopened."""

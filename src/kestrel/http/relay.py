@@ -20,7 +20,7 @@ from kestrel.http.preconditions import Delay, Stalls
 from kestrel.http.progress import Progress
 from kestrel.http.sockets import LINGER_S, Poller, Socket, local_pair, usable_descriptors, with_room
 from kestrel.http.tls import Session
-from kestrel.overload import TARGET_S
+from kestrel.load.overload import TARGET_S
 from kestrel.times import uptime
 
 _READ_BYTES = 256 * limits.KIB

@@ -24,7 +24,7 @@ from kestrel.http.shared import Shared
 from kestrel.http.sockets import LINGER_S, Socket, has_hung_up
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.times import uptime
 
 log = logging.getLogger(__name__)

@@ -21,7 +21,7 @@ from kestrel.http.relay import Relay
 from kestrel.http.shared import Shared
 from kestrel.http.sockets import has_hung_up, usable_descriptors, waited_s
 from kestrel.http.tls import Session
-from kestrel.overload import CROWD, REFUSE_AFTER_S
+from kestrel.load.overload import CROWD, REFUSE_AFTER_S
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000

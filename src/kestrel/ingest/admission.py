@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterator
 from operator import itemgetter
 
 from kestrel import limits
-from kestrel.fair import FairQueue
 from kestrel.http.api import Exchange
-from kestrel.overload import REFUSE_AFTER_S, Level, patience_s
+from kestrel.load.fair import FairQueue
+from kestrel.load.overload import REFUSE_AFTER_S, Level, patience_s
 
 REQUEST_WORK = 2 * limits.KIB
 """Work is counted in bytes of JSON. A request costs this much besides its body."""

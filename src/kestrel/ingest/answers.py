@@ -19,10 +19,10 @@ from kestrel.counting.decode import Chunk
 from kestrel.counting.routing import Logs
 from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
-from kestrel.ingest import surges
 from kestrel.ingest.dispatch import PartitionBatch
 from kestrel.ingest.rejections import Cause, Rejections, causes_of, may_be_added, text_in_chunks
 from kestrel.ingest.types import TypesRead, already
+from kestrel.load import surges
 from kestrel.partition.submit import MOVED, Outcome, Positions, Result
 from kestrel.settings import Settings
 from kestrel.timeline.stripes import home_of

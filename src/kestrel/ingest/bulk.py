@@ -9,10 +9,10 @@ from dataclasses import dataclass
 
 from kestrel import metrics
 from kestrel.errors import Overloaded
-from kestrel.fair import FairQueue
 from kestrel.http.api import Upload
 from kestrel.ingest.bodies import BUSY
-from kestrel.overload import REFUSE_AFTER_S, patience_s
+from kestrel.load.fair import FairQueue
+from kestrel.load.overload import REFUSE_AFTER_S, patience_s
 
 READING_S = 0.25
 """After this long, a body that is waiting for its sender loses its place. It needs another once it is whole."""

@@ -24,10 +24,10 @@ from numpy.typing import NDArray
 from kestrel import limits
 from kestrel.cluster.leaders import DOUBT_AFTER_S, RETRY_S
 from kestrel.counting.decode import Chunk
-from kestrel.ingest import surges
 from kestrel.ingest.neighbours import Neighbours, split
+from kestrel.load import surges
+from kestrel.load.credits import BACKLOGGED_BYTES, INTERVAL_S, TARGET_S
 from kestrel.net.session import Session
-from kestrel.partition.credits import BACKLOGGED_BYTES, INTERVAL_S, TARGET_S
 from kestrel.partition.submit import MOVED, Outcome, Part, Result, Submitted
 from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import TICK_S

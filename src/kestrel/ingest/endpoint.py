@@ -29,10 +29,10 @@ from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
 from kestrel.ingest.large import LargeBodies
 from kestrel.ingest.linger import FEW_LEADERS, MANY_LEADERS, STRAINED, Linger
 from kestrel.ingest.rejections import causes_of
-from kestrel.ingest.window import MOST_IN_A_TURN, Window
+from kestrel.load.overload import EARLIEST_REFUSAL_S, REFUSE_AFTER_S, Level, Overload
+from kestrel.load.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
 from kestrel.net.session import Session
-from kestrel.overload import EARLIEST_REFUSAL_S, REFUSE_AFTER_S, Level, Overload
 from kestrel.partition.submit import Submit, Submitted
 from kestrel.times import TICK_S
 

@@ -17,7 +17,7 @@ from kestrel.ingest.bulk import Bulk
 from kestrel.ingest.deadlines import Hurried, is_answered
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.rejections import SEARCHED_BYTES, causes_of
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.partition.submit import Result
 from kestrel.timeline.stripes import home_of
 

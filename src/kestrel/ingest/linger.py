@@ -9,8 +9,8 @@ import math
 from collections import Counter
 
 from kestrel.http.api import Exchange
-from kestrel.ingest.window import MEMORY_S
 from kestrel.limits import MIB
+from kestrel.load.window import MEMORY_S
 from kestrel.times import TICK_S, until_next
 
 EAGER_PER_S = 12

@@ -51,6 +51,7 @@ from kestrel.gateway import service
 from kestrel.http.api import Api
 from kestrel.huge_pages import gather_while_busy
 from kestrel.ingest.rejections import Rejections
+from kestrel.load.overload import Overload
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.net.certificates import Certificates
@@ -59,7 +60,6 @@ from kestrel.node import duties, log_rereading, other_clocks, relations, upgradi
 from kestrel.node.opening import open_log
 from kestrel.node.probes import answering_probes
 from kestrel.node.report import describe, work_of
-from kestrel.overload import Overload
 from kestrel.partition.home import Home
 from kestrel.partition.replication import Replication, require_leading
 from kestrel.partition.scrub import scrub_logs

@@ -9,8 +9,8 @@ import asyncio
 
 from kestrel.cluster import changes, layouts
 from kestrel.errors import Unavailable
-from kestrel.fair import CountingLock
 from kestrel.fastpath.state import Bounds, State
+from kestrel.load.fair import CountingLock
 from kestrel.log.messages import Fitness
 from kestrel.log.route import Route
 from kestrel.log.timing import Now

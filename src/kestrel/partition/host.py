@@ -10,10 +10,10 @@ if TYPE_CHECKING:
     from concurrent.futures import Executor
 
     from kestrel.cluster.view import ClusterView
+    from kestrel.load.overload import Overload
     from kestrel.log.messages import Fitness
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
-    from kestrel.overload import Overload
     from kestrel.partition.home import Home
     from kestrel.partition.replication import Replication
     from kestrel.partition.shard import Shard

@@ -16,13 +16,13 @@ from kestrel.counting.columns import Columns, pack_selected
 from kestrel.counting.routing import are_in_share
 from kestrel.counting.screening import CALL_EVENTS
 from kestrel.counting.shares import Share
+from kestrel.load.credits import Credits
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import BAND_MS
 from kestrel.log.timing import Now
 from kestrel.net.session import Session
 from kestrel.partition.admission import Admitted, Pressure, Terms, admit
-from kestrel.partition.credits import Credits
 from kestrel.partition.screen import Exemptions
 from kestrel.partition.submit import Outcome, Part, Result
 from kestrel.timeline.records import Exempt, encode_record

@@ -10,8 +10,8 @@ from typing import Protocol
 
 from kestrel import metrics
 from kestrel.errors import Overloaded
-from kestrel.fair import FairQueue
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.fair import FairQueue
+from kestrel.load.overload import REFUSE_AFTER_S
 
 QUANTUM = 2048
 """In small polls. It takes a core for about 70 ms."""

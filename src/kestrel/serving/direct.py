@@ -23,7 +23,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.spaces import Space
 from kestrel.counting.tallies import CopiedWindow
 from kestrel.errors import Invalid, Overloaded
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.serving import calendar, source
 from kestrel.serving.counts import Counts, DropRest, KeepRest, ReadCounts, ReadRest, Rest
 from kestrel.serving.exact import SMALL_ROWS, decode_windows, read_sums, source_of

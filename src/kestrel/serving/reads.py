@@ -16,8 +16,8 @@ from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response, problem
+from kestrel.load.overload import REFUSE_AFTER_S, Level
 from kestrel.names import partition_of
-from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
 from kestrel.serving.admission import LAST_REFUSAL_S, LONG_READ, SHEDDING_PER_S, Admission, Read
 from kestrel.serving.calendar import check_range

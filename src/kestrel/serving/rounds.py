@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from kestrel import metrics
 from kestrel.errors import KestrelError, Unavailable
+from kestrel.load.overload import Level, Overload
 from kestrel.net.session import Session
-from kestrel.overload import Level, Overload
 from kestrel.serving import referrals, source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker

@@ -14,7 +14,7 @@ from typing import TypeVar
 
 from kestrel import limits, metrics
 from kestrel.errors import Overloaded
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 from kestrel.serving.admission import LAST_REFUSAL_S
 from kestrel.workers.fair import LAST_RESORT_S, Haste
 

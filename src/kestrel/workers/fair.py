@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from kestrel import limits
 from kestrel.errors import Overloaded
-from kestrel.overload import REFUSE_AFTER_S
+from kestrel.load.overload import REFUSE_AFTER_S
 
 FEW_JOBS = 3
 """A client's first waiting jobs are refused only if it has a crowd."""

@@ -11,9 +11,9 @@ if TYPE_CHECKING:
     from collections.abc import Coroutine
 
     from kestrel.cluster.view import ClusterView
+    from kestrel.load.overload import Overload
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
-    from kestrel.overload import Overload
     from kestrel.partition.shard import Shard
     from kestrel.storage.store import FileStore
     from kestrel.storage.wal import Wal

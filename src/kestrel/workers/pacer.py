@@ -22,11 +22,11 @@ from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.errors import Invalid
+from kestrel.load.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.log.timing import Now
 from kestrel.python import cpu_s
 from kestrel.times import TICK_S, until_tick
 from kestrel.topics import topic
-from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.workers.host import Host
 
 if TYPE_CHECKING:

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 
 from kestrel import limits
-from kestrel.partition.credits import LEAST_BYTES, TARGET_S
+from kestrel.load.credits import LEAST_BYTES, TARGET_S
 
 EXTRA_WAIT_S = 0.06
 """By how much a surge may make its log slower than those of other partitions, which count as at least this slow."""

@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterable
 
 from kestrel.limits import MIB
-from kestrel.partition.credits import INTERVAL_S
+from kestrel.load.credits import INTERVAL_S
 
 TARGET_S = 0.15
 LEAST_WORK = 3 * MIB
