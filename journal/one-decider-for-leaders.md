@@ -50,7 +50,10 @@ Each case ran once, and none beside 0.7.0. The crowded cores were 14, which othe
 | Six nodes at 600,000 events/s, of which one at a time is stopped for half its time | Slowed leaders left after 1.0 and 1.2 s. Balancing moved one log to a node that had been slow for 2 s, so such a move now waits. |
 | Three nodes on crowded cores for a minute, whose loops all lost 52 to 58% | No handover, and no node was named slow. |
 | The same, and the leader is also stopped for half its time | It left after 2.3 s. |
-| The same, and the leader is confined to two cores with busy loops | It stayed. It lost 46%, and its followers more. Quiet cores were not tried. |
+| The same, and the leader is confined to two cores with busy loops | It stayed. It lost 46%, and its followers more. |
+| The final code: four nodes at 120,000 events/s, one beside competing programs, on fairly quiet cores | Its leaders stayed. It lost 32 to 38%, with waits of 2 to 4 ms, and freshness p99 stayed within 0.31 s. |
+| The same with stops, while the other loops waited 34 to 46% for their cores | **Its leaders stayed,** and freshness reached 4.9 s. The likely cause is the older rule against handovers between saturated machines. |
+| Stops on six overloaded cores | Leaders left after 1.5 to 4.7 s. |
 
 ## What failed, and wrong guesses
 
