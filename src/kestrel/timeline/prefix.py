@@ -310,7 +310,7 @@ class Prefix(Struct):
 
     def marked_in(self, start: int, end: int) -> list[Range]:
         """The minutes that windows and invoices show as `incomplete`, for a lost file or for a lost stretch of log."""
-        return joined(inside([*self.incomplete, *self.gaps], start, end))
+        return joined([*self.incomplete_in(start, end), *inside(self.gaps, start, end)])
 
     @property
     def has_gone_back(self) -> bool:
