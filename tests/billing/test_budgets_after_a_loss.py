@@ -65,10 +65,10 @@ async def live_left(cluster, kind="total"):
     spend = (await cluster.ask(ReadSpend(0, "acme", None))).advertisers.first
     in_spend = json.loads(spend.replace(b"," + FRESHNESS, b""))
     states = msgspec.msgpack.decode((await cluster.ask(ReadStates(0, None))).states.first)
-    left = on_page["budgets"][kind]["left"]
-    assert in_spend["budgets"][kind]["left"] == left
-    assert [each["state"] for each in states] == (["spent"] if left == "0.00" else [])
-    return left
+    lefts = {name: each["left"] for name, each in on_page["budgets"].items()}
+    assert {name: each["left"] for name, each in in_spend["budgets"].items()} == lefts
+    assert [each["state"] for each in states] == (["spent"] if "0.00" in lefts.values() else [])
+    return lefts[kind]
 
 
 @pytest.mark.parametrize("retention_days", [30, 100])
@@ -100,6 +100,23 @@ async def test_so_it_does_for_an_invoice_of_today(site, kind):
     for resent in 0, 20, 70:
         await acts.send(cluster, clicks("early", resent, acts.TODAY + 5))
         assert await live_left(cluster, kind) == "20.00"
+
+
+@pytest.mark.parametrize("day", [days_ago(1), acts.TODAY])
+@simulated
+async def test_lost_counts_use_a_daily_budget_before_the_later_events_of_their_day(site, day):
+    """Bug 2470. Only 30 of the 80 later clicks are billed, so only those use the total budget."""
+    cluster = await site.start("old", acts.NOW_MS, archive=True)
+    await acts.set_rates(cluster, 1, budgets={"day": "100", "total": "150"})
+    await acts.send(cluster, clicks("early", 70, day + 5))
+    await acts.invoice(cluster, (day, day + 61))
+    await until(lambda: is_journal_current(cluster))
+    await acts.lose_disks(cluster)
+    await acts.confirm(cluster)
+    await acts.send(cluster, clicks("later", 80, day + 90))
+    for resent in 0, 20, 70:
+        await acts.send(cluster, clicks("early", resent, day + 5))
+        assert await live_left(cluster) == "50.00"
 
 
 class OtherClick(acts.Click):

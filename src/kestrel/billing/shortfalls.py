@@ -14,11 +14,17 @@ from kestrel.billing.unknown import may_have_lost, stays_as_billed
 from kestrel.storage.store import FileStore
 
 
+def possible_ends(store: FileStore, history: History, books: View) -> set[int]:
+    """The minutes at which a shortfall can end, however the counts change."""
+    if (timeline := history.after_loss) is None:
+        return set()
+    issued = books.invoices(store, Positioned).values()
+    return {each.end for each in issued} if any(may_have_lost(timeline, each) for each in issued) else set()
+
+
 def find(store: FileStore, history: History, books: View, plan: Plan) -> Shortfalls:
     """It reads no raw records. So duplicates that a plugin has found pass for lost until an invoice credits them."""
-    if (timeline := history.after_loss) is None:
-        return []
-    if not any(may_have_lost(timeline, each) for each in books.invoices(store, Positioned).values()):
+    if (timeline := history.after_loss) is None or not possible_ends(store, history, books):
         return []
     issued = books.invoices(store, Invoice).values()
     counts = days.count_invoiced(store, timeline, history.blocks, books, plan.tariff, issued)

@@ -141,13 +141,15 @@ class Meter:
         plan = read_plan(store, filed, tariff := read_tariff(store, filed))
         today, end = day_of(now, tariff.tz)
         start = max(snapshot.start, min(day_of(today - 1, tariff.tz)[0], history.end))
-        found = shortfalls.find(store, history, filed, plan)
+        ends = shortfalls.possible_ends(store, history, filed)
+        found = shortfalls.find(store, history, filed, plan) if ends else []
         if before and before.plan.version == plan.version and not (found or before.has_shortfalls):
             opening = balances.balances_at(store, history, filed, plan, start, (before.start, before.opening))
             lacking: Shortfalls = []
         else:
             opening, lacking = shortfalls.balances_at(store, history, filed, plan, start, found)
-        starts = plan.stretches(start, end, [tariff.tz])
+        # A shortfall is charged between two parts, and `_refresh` may find one that isn't there now.
+        starts = sorted({*plan.stretches(start, end, [tariff.tz]), *(each for each in ends if start < each < end)})
         parts = [part_at(books.advertiser, tariff, first, now, self._campaigns) for first in starts]
         account = Account(b"", tariff.at(now).digits, parts, end, min([end, *(each for each in starts if each > now)]))
         names, prefix = [name for name in plan.at(now).limits if name != OWN], key_range(books.advertiser)[0]
