@@ -48,11 +48,11 @@ def watch(loop: asyncio.AbstractEventLoop) -> None:
     tick(time.thread_time())
 
 
-def freeze_and_watch(freeze=gc.freeze) -> None:
-    """A node freezes its objects once, as its loop begins."""
-    freeze()
+def set_and_watch(*thresholds: int, set_threshold=gc.set_threshold) -> None:
+    """A node sets them once, as its loop begins."""
+    set_threshold(*thresholds)
     watch(asyncio.get_running_loop())
 
 
 if "KESTREL_TURNS" in os.environ and sys.orig_argv[3:5] == ["kestrel", "node"]:
-    gc.freeze = freeze_and_watch
+    gc.set_threshold = set_and_watch

@@ -140,7 +140,7 @@ def install() -> None:
         (Connection, "write", impaired.cutting),
         (Socket, "write", impaired.delaying),
         (Socket, "write_pieces", _joining),
-        (SocketBatch, "respond_ok", impaired.delaying),
+        (SocketBatch, "_write", impaired.delaying),
         (Responder, "_linger", impaired.delaying),
         (os, "pwritev", impaired.counting),
         (os, "pwrite", impaired.slowing_synced_writes),
