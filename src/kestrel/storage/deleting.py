@@ -68,21 +68,14 @@ class Deleter:
                 os.close(descriptor)
 
 
-def is_shared(descriptor: int, names: int) -> bool:
-    """Whether the file may have more names than that, or anyone else may have it open: Linux then refuses a lease."""
-    try:
-        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGWINCH)  # The usual signal of a broken lease ends the process.
-        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-        return os.fstat(descriptor).st_nlink > names
-    except OSError:
-        return True
-
-
 def _shrink(descriptor: int) -> None:
-    if is_shared(descriptor, names=0):
+    """Leaves the file whole if it has another name, or anyone else has it open: Linux then refuses a lease."""
+    if (found := os.fstat(descriptor)).st_nlink:
         return
-    for size in reversed(range(0, os.fstat(descriptor).st_size, SLICE_BYTES)):
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGWINCH)  # The usual signal of a broken lease ends the process.
+    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    for size in reversed(range(0, found.st_size, SLICE_BYTES)):
         began = time.monotonic()
         os.ftruncate(descriptor, size)
         time.sleep(min(LONGEST_REST_S, max(LEAST_REST_S, RESTS_FOR_EACH_SLICE * (time.monotonic() - began))))

@@ -5,6 +5,7 @@ import logging
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -22,9 +23,6 @@ FASTEST_FILL_PER_S = 4 << 30
 """Between those pauses, free space is checked again when it could have run low at this rate."""
 READER_GRACE_S = 5.0
 """An obsolete file stays this long for readers that located entries in it, unless the disk is full."""
-SPARE_S = 15.0
-"""A busy log's stays this much longer, to become one of its next files. On many disks, syncs wait while space is
-freed. See `journal/reused-log-files.md`."""
 
 
 def make_room(directory: Path) -> None:
@@ -38,8 +36,7 @@ class Space:
         self.free_bytes = disk.free_bytes(directory)
         self._directory = directory
         self._ballast = directory / _BALLAST_NAME
-        self._obsolete: dict[Path, tuple[float, float]] = {}
-        """When each is no longer read, and when it is to be deleted. Whichever thread removes a file here has it."""
+        self._obsolete: deque[tuple[float, Path]] = deque()
         self._to_thin: dict[Segment, Mapping[int, int]] = {}
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)
@@ -56,24 +53,9 @@ class Space:
                 return disk.free_bytes(self._directory)
         return self.free_bytes
 
-    def delete(self, path: Path, may_be_reused: bool = False) -> None:
+    def delete(self, path: Path) -> None:
         """For a file that a durable manifest has left out."""
-        unread_at = time.monotonic() + READER_GRACE_S
-        self._obsolete[path] = unread_at, unread_at + SPARE_S * may_be_reused
-
-    def reuse_as(self, path: Path) -> None:
-        """Gives an obsolete file this name, if there is one that nobody else uses. Its frames have another salt.
-
-        The folder needs a sync before the file is written, or a power cut could leave the new bytes under the old name.
-        """
-        now = time.monotonic()
-        for old, (unread_at, due_at) in self._obsolete.copy().items():
-            if unread_at < now < due_at and self._obsolete.pop(old, None) is not None:
-                with contextlib.suppress(OSError), old.open("r+b", buffering=0) as file:
-                    if not deleting.is_shared(file.fileno(), names=1):
-                        old.rename(path)
-                        return
-                self._obsolete[old] = now, now
+        self._obsolete.append((time.monotonic() + READER_GRACE_S, path))
 
     def thin(self, segments: Iterable[Segment], bases: Mapping[int, int]) -> None:
         self._to_thin.update(dict.fromkeys(segments, bases))
@@ -92,12 +74,10 @@ class Space:
             closing = self._closing.wait(pause_s)
             with contextlib.suppress(OSError):
                 self._check()
-            for path, (_, due_at) in self._obsolete.copy().items():
-                if (closing or self.low or due_at < time.monotonic()) and self._obsolete.pop(path, None) is not None:
-                    try:
-                        deleting.delete(path)
-                    except OSError:
-                        self._obsolete[path] = due_at, due_at
+            with contextlib.suppress(OSError):
+                while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
+                    deleting.delete(self._obsolete[0][1])
+                    self._obsolete.popleft()
             if self._to_thin and not closing:
                 segment, bases = self._to_thin.popitem()
                 with contextlib.suppress(OSError):  # It has been deleted, or will be once no log needs it.

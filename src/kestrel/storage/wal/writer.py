@@ -78,8 +78,6 @@ class Writer:
         if is_new := batch.segment is not self._segment:
             self._finish_file()
             self._retry(lambda: self._open(batch.segment), lambda error: True)
-            if batch.segment.direct:
-                os.fsync(self._folder)  # It may be an old file under a new name.
         self._retry(lambda: self._write(batch), disk.is_shortage)
         os.fdatasync(self._file)
         if is_new:
@@ -95,7 +93,7 @@ class Writer:
         # This comes last: once the loop is awake, each further call would have to win Python's lock back from it.
         self._on_synced(batch, time.monotonic() - started)
         for segment in batch.obsolete:
-            self._space.delete(self._directory / segment.name, may_be_reused=segment.direct)
+            self._space.delete(self._directory / segment.name)
         self._space.thin(batch.thinned, batch.bases)
 
     def _retry(self, step: Callable[[], None], may_pass: Callable[[OSError], bool]) -> None:
@@ -125,8 +123,6 @@ class Writer:
         if segment.number == 1:  # A log file without a mark counts as damaged.
             self._write_mark(0, 0)
             os.fsync(self._folder)
-        if segment.direct and not (path := self._directory / segment.name).exists():
-            self._space.reuse_as(path)
         self._file = os.open(self._directory / segment.name, os.O_WRONLY | os.O_CREAT, 0o600)
         # The file gets its blocks in advance, so that no sync has to allocate any. The last file shows how many.
         if self._end and not self._space.low:
