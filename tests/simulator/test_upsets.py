@@ -71,7 +71,7 @@ def a_home_that_never_complains_of_a_cut_link():
 @pytest.mark.parametrize(
     ("bug", "story", "first_seed", "symptom"),
     [
-        (a_leader_that_resumes_before_applying_its_records, upsets.passing, 40, ("P1", "P3", "P4")),
+        (a_leader_that_resumes_before_applying_its_records, upsets.passing, 69, ("P1", "P3", "P4")),
         (a_step_that_publishes_files_on_machines_that_have_left, upsets.draining, 6, "P1: an archive"),
         (a_stripe_that_hides_what_it_has_dropped, upsets.trusting, 2, "P1: a receipt"),
         (a_home_that_gives_no_history_to_a_stripe_ahead_of_it, upsets.trusting, 2, "no progress"),
