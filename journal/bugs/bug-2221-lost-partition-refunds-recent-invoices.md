@@ -47,3 +47,4 @@ It cost three kinds of record and three fields at level 8, and one more commit i
 - The earlier minutes of lost late events and imports are not marked: `tests/known_bugs/test_2221_lost_late_events_stay_unmarked.py`.
 - Nor are the minutes of a return to snapshots, or of a loss from before level 8.
 - Spend, budgets and breakdowns show no mark.
+- The feed of changes sends only windows that have counts. So a minute that has lost all its events has no row there, and no mark.

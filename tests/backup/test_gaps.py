@@ -1,5 +1,6 @@
 """Bug 2221: the minutes that a restore or an accepted loss has taken events from are marked `incomplete`."""
 
+import asyncio
 import contextlib
 import json
 
@@ -49,6 +50,24 @@ async def test_only_the_minutes_after_what_survived_are_marked(site):
     await acts.lose_disks(cluster, down_ms=300_000, left=left)
     assert (await window(cluster, minute))["incomplete"]
     assert "incomplete" not in await window(cluster, earlier - 1)
+
+
+@simulated
+async def test_lost_minutes_are_marked_though_the_log_doubts_that_so_much_time_has_passed(site):
+    """Bug 2471."""
+    cluster = await with_history(site)
+    await acts.close_minute(cluster)
+    left, minute = acts.snapshot(cluster), cluster.true_ms() // MINUTE_MS + 15
+    await send_live(cluster)
+    recovery = asyncio.create_task(acts.lose_disks(cluster, down_ms=20 * MINUTE_MS, left=left))
+    await asyncio.sleep(0)
+    cluster.trusted_ms = 0  # Nobody vouches for the clocks until the loss is noted.
+    await until(lambda: 0 in cluster.node.partitions and cluster.timeline.noted_loss)
+    assert cluster.timeline.time < minute * MINUTE_MS
+    cluster.trusted_ms = cluster.true_ms()
+    await recovery
+    assert (await window(cluster, minute))["incomplete"]
+    assert "incomplete" not in await window(cluster, cluster.true_ms() // MINUTE_MS + 1)
 
 
 @simulated

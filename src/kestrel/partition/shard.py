@@ -37,6 +37,7 @@ from kestrel.partition.naming import Naming
 from kestrel.partition.rate import Rate
 from kestrel.partition.submit import Result
 from kestrel.partition.witness import Witnessing
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.wal import Located
 from kestrel.timeline import checkpoint
 from kestrel.timeline.effects.upgrades import level_record
@@ -375,17 +376,19 @@ class Shard(ABC):
         """Only a leader that serves is sent events."""
         return self.leading
 
-    def _due_before_serving(self) -> Record | None:
+    def _due_before_serving(self, leader: Leader, now: Now) -> Record | None:
         """A log must reach the cluster's level, and note an accepted loss, before any window turns exact."""
         timeline = self.timeline
         if timeline.level < self.node.view.level:
             return level_record(timeline, self.node.view.level)
-        is_unnoted = timeline.level >= 8 and timeline.noted_loss < self.lost_until
-        return LossNoted(self.lost_until) if is_unnoted and not is_stripe(self.number) else None
+        if timeline.level < 8 or timeline.noted_loss >= self.lost_until or is_stripe(self.number):
+            return None
+        latest = leader.clocks(now).latest // MINUTE_MS  # It has no bound until a follower's clock has been read.
+        return LossNoted(self.lost_until, latest if latest < END_OF_TIME else now.wall_ms // MINUTE_MS)
 
     def _serve(self, leader: Leader, now: Now) -> None:
         term = self.replica.route.term
-        if record := self._due_before_serving():
+        if record := self._due_before_serving(leader, now):
             self._served_through = term, leader.append(now, leader.stamp(now), encode_record(record)).position
             self.node.replication.wake(self)
         elif self.fold:

@@ -43,6 +43,8 @@ class LossNoted(_Record, frozen=True):
     """An operator accepted the loss of this log's positions up to `resume`. A leader logs it before it serves."""
 
     resume: int
+    present: int = 0
+    """The latest that the minute can be, by the replicas' clocks. After a long pause, log time is still behind it."""
 
 
 @levels.since(8)

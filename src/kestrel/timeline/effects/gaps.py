@@ -7,9 +7,9 @@ from kestrel.timeline.effects.common import restate
 from kestrel.timeline.prefix import Prefix
 
 
-def add_gap(timeline: Prefix) -> None:
+def add_gap(timeline: Prefix, present: int = 0) -> None:
     """Call it before any window turns exact after the loss. The lost live events then lie in the other windows."""
-    if timeline.level >= 8 and timeline.exact_until < (end := timeline.time // MINUTE_MS + 1):
+    if timeline.level >= 8 and timeline.exact_until < (end := max(present, timeline.time // MINUTE_MS) + 1):
         timeline.gaps = joined([*timeline.gaps, (timeline.exact_until, end)])
 
 
@@ -19,7 +19,7 @@ def note_loss(timeline: Prefix, record: records.LossNoted) -> bool:
         return False
     timeline.noted_loss = record.resume
     if all(span.version <= record.resume for span in timeline.spans):
-        add_gap(timeline)
+        add_gap(timeline, record.present)
     return True
 
 
