@@ -35,4 +35,4 @@ Holding after every loss was not built: it would stop invoices and retention in 
 
 ## What remains
 
-Ordinary expiry is not held. It drops one minute of counts each minute for an advertiser whose first rates are lost, until they are set again.
+Ordinary expiry is not held. It drops one minute of counts each minute for an advertiser whose first rates are lost, until they are set again. `tests/known_bugs/test_2227_counts_expire_without_their_rates.py` shows it.

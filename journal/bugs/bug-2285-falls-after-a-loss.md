@@ -20,7 +20,7 @@ Keeping the number of raw records in each invoice was not built. It would not he
 
 **What remains.**
 
-- Late events of the same campaign, type and price can stand in for lost ones. The advertiser then isn't billed for them, and is never refunded. Only the billed events' ids could show that, and the books don't keep them.
+- Late events of the same campaign, type and price can stand in for lost ones. The advertiser then isn't billed for them, and is never refunded. Only the billed events' ids could show that, and the books don't keep them. `tests/known_bugs/test_2285_late_events_hide_a_loss.py` shows it.
 - No recount is possible once the period's raw records have begun to expire, or if the billed rules were lost. The invalid events must then explain every fall, so a plugin's duplicates are not credited.
 
 **Tests.** `test_late_impressions_do_not_stand_in_for_lost_clicks` and the four after it, in `tests/backup/test_simulated.py`.

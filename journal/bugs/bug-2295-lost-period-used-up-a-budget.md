@@ -9,7 +9,7 @@ With late clicks from before the budget, 800.00 was billed under it.
 
 **Fix.** The cost is added up from the period's start. A budget that began within the period is never freed, and takes every campaign's loss.
 
-**What remains.** Nothing says in which minutes events were lost. So such a budget is also charged for a loss from before it, and for the period's expired minutes from before it. That errs towards the advertiser.
+**What remains.** Nothing says in which minutes events were lost. So such a budget is also charged for a loss from before it, and for the period's expired minutes from before it. That errs towards the advertiser. `tests/known_bugs/test_2295_budget_charged_for_an_earlier_loss.py` shows it.
 
 **Cost.** More minutes are read for an invoice, only while some period stays as billed.
 
