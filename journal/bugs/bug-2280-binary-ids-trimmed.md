@@ -18,3 +18,6 @@ Parquet's binary columns were still trimmed, so the same 1,000 counters lost as 
 
 That remainder has no safe fix. Hive and Impala store text as bytes, so `A ` may be a padded `A`, and `--clean` is the user's word that it is. Earlier releases stored it as `A`.
 Any other reading, hexadecimal included, would count every row of such a file twice when it is imported again, which the manual calls safe.
+
+In a column of fixed size, zero bytes at the end are taken for padding first, as in 0.7.0. So small little-endian counters can be printable too. A tester who wrote none of the code imported 70,000 of 8 bytes:
+190 were rejected, and with `--clean` 188 were merged and 2 rejected. Another reading would again count rows twice in a second import. The same file of tests shows it.
