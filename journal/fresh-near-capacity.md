@@ -1,5 +1,77 @@
 # Fresh near capacity
 
+**Problem.** 0.7.0 was 2 to 2.5 s behind at 1.6 million events/s on 32 cores, with half of them idle. 24 machines were never fresh at 4 million.
+A sender has one request in flight and one due every 250 ms. So a load is carried only while *requests for each batch × response time* stays under 250 ms, and the controls of load added to both.
+
+**Result.** The controls no longer turn a small backlog into a collapse. **Both targets of 0.5 s are still missed.** The last section says what stands in the way.
+The other parts of this work are [one decider for leaders](one-decider-for-leaders.md), [cheap late events](cheap-late-events.md) and [reused log files](reused-log-files.md), which lost.
+
+## The instruments
+
+`benchmarks.noisy` now prints refusals by cause, requests for each batch, and the megabytes that the disk reads and discards. `--profile` gives [the tables](where-the-time-goes.md) on one machine, and `--delay` holds back every leader's answer.
+
+## Where the time goes on 32 cores
+
+The load is 1.6 million events/s on twelve nodes of family 25, with half of them in one advertiser. The phases are from 0.7.0's three runs, and each cell has the quietest run and then the two others.
+
+| | The limit | Typical, ms | Slowest 1%, ms |
+|---|---|---|---|
+| Waiting for the gateway's turn | 0 | 25, by design | 50 |
+| In its sockets, beyond that | 0 | 7; 9, 10 | 43; 57, 57 |
+| To the leader and back | 0.2 | 8; 13, 14 | 43; 79, 68 |
+| In the leader, mostly for other gateways | 0 | 14; 17, 17 | 47; 73, 60 |
+| **The commit** | 2, for two syncs | 20; 47, 42 | **231; 400, 420** |
+| The fold | 1 | 1; 2, 2 | 8; 14, 10 |
+| Acknowledgement | 3 | 110; 1,522, 214 | 436; 3,525, 1,649 |
+| Freshness | | 185; 1,553, 292 | 631; 3,669, 1,916 |
+
+The loops ran for 35 to 86% of the time, and lost 6 to 27%, though 7 to 13 cores were idle on average. All nodes act at the same tick, so the cores are short at that moment.
+
+**The worst seconds are the disk's.** Twelve nodes write 350 to 670 MB/s to one virtual disk. In the quietest run, freshness was mostly 0.26 to 0.42 s while the longest sync took under 15 ms.
+It reached 0.8 to 0.96 s in each of the four stretches of 5 s that had a sync of 90 ms or more. Stalls came 5 to 10 s after the closing in every run, and otherwise at no fixed moment.
+The closing itself, the replay's switch and the generator did not show in that run. The generator was 0.06 to 0.7 s late in the six runs of that series.
+
+## Each change's own gain
+
+The first rows are from six nodes on 18 cores of family 26, at 750,000 events/s with half in one advertiser and three partitions. Other work used the other cores, and the loops ran for 73% of the time. Each ran once, with the profiler.
+
+| Code | Saved, thousands/s | Refused, % | Requests for each batch | Freshness p99, s | Withheld, CPU-seconds |
+|---|---|---|---|---|---|
+| 0.7.0 | 672 | 2.2 | 1.065 | 7.9 | 51 |
+| 1. Turns never double | 709 | 1.9 | 1.055 | 5.1 | 37 |
+| 2. Mixed requests are no surge | 741 | 0.001 | 1.000 | 1.6 | 2 |
+
+1. **Overload doubles the turn only in a cluster of at most six leaders.** The level of overload rises whenever timers are 25 ms late twice in a row, and a loop that is 70% busy does that. That row had the rule off for small clusters too, and its gain is within the noise.
+2. **A request is part of a surge from nine tenths in one partition,** where it was three quarters. If a partition has two thirds of the events, 8% of all mixed requests pass three quarters by chance. Their resends then had nothing else, and were refused again.
+   At nine tenths it is 0.001%. Nobody had suspected this, and it caused nearly all refusals in these runs.
+3. **A log takes twice its credit before the first refusal.** From then on the credit binds, until nothing has been refused for 2.5 s. A mere cut of credit also used to move all decoding onto the loop, and now only a refusal does.
+   With changes 1 and 2, the 32-core load refused 249,149, 207,411 and 0 events for credit. With this one too it refused none in the five runs that stayed within 5 s, of a later series at 1.5 million. In the model, commits of 0.5 s save 100% in place of 32% ([bug 1671](bugs/bug-1671-credit-follows-slow-commits.md)).
+4. **A stream that lacks a spread partition's last round doesn't wait long for the next.** On busy loops a round took 217 ms, and streams waited 150 ms only to miss its end. On a virtual clock, the longest delay after a round fell from 205 ms to 155.
+   On real nodes that switched every 3 s, the change in freshness was +1 ± 5%, so **no gain shows.** A round that is overdue also begins without its rest of 13 ms.
+
+### Why not hold, and why no measured base
+
+The plan was to hold a part in the gateway for 0.5 s, and to judge credit against a measured base. Neither was built.
+
+- A held part waits as long as one that is sent. Holding only keeps it refusable, but then its neighbours' events must be split off in the middle of an ordered queue. Senders with one request in flight can't pass twice the credit unless the log has lost two thirds of its speed, so a bound does as well.
+- Only a cut tells a slow commit from a queue, and a leader that slows gradually looks the same. A base that is learned so would creep upwards in every real overload. So bug 1671 stays for commits of over 0.6 s, and bug 1585 is untouched.
+
+## What gained nothing
+
+A turn passes about thirteen iterations of busy loops, so I expected fewer of them to save 25 ms. [Four levers](../experiments/fewer_loop_iterations.patch) were drawn anew every 0.6 s on those six nodes, for 195 periods.
+
+| Lever | The last log's wait, of 114 ms |
+|---|---|
+| Pump at once after a sync or the gathering's timer | -0.4 ± 3.5% |
+| Send and sync before folding | -4.9 ± 3.4% |
+| No gathering of syncs | -0.2 ± 3.4% |
+| Half the gathering of gateways | +2.5 ± 3.5% |
+
+A busy loop has the same work ahead of a message, however that is cut into iterations. The second lever is the only one worth a longer trial.
+
+**Keeping a machine's senders on one node was not built.** On 24 machines, leaders have already sent away nearly all their senders: ingest took 1 to 2% of their loops, and 19% of the others'.
+So 34 gateways could become 24, which is 30% fewer messages of turns, and not half. I estimate that at 3% of the cluster's CPU.
+
 ## The questions for separate machines
 
 On 32 cores all nodes share one disk, and its stalls make the worst seconds. So only separate machines can answer these:
@@ -8,4 +80,42 @@ On 32 cores all nodes share one disk, and its stalls make the worst seconds. So 
 2. What do they carry of the Zipf load, and how soon is a step of 2.5 million on one campaign fresh?
 3. How long does one frozen machine of six delay the standard load?
 
-That takes 24 machines of four cores, and as many for the generators. 0.7.0 runs on the same ones, in turn.
+That took 24 machines of four cores, and 22 for 0.7.0's generator. They were of **family 25,** which is slower than those of 0.7.0's published runs. The versions ran in turn, by [the earlier method](where-the-time-goes.md#method).
+
+### The table at full size
+
+Half of the events are one advertiser's. At 3 million the load meets six partitions cold. At 4 million the largest was spread over nine logs by hand, to see the steady state.
+Those two runs have no score: the generator that waits for the replay had not finished, so they have the figures of the other 21, and the counts were not checked.
+
+| | The limit | 3 million: 0.7.0 | Now | 4 million: 0.7.0 | Now |
+|---|---|---|---|---|---|
+| Saved, % | | 99.9 | 100 | **76** | **98.6** |
+| Freshness, typical; slowest 1%, s | 0.007 | 0.18; 1.12 | 0.18; 0.82 | 7.9 to 47 by 10 s | 1.3 to 3.0 by 10 s, and 13 in the last |
+| Acknowledgement, likewise, s | 0.007 | 0.15; 0.43 | 0.14; 0.46 | 14; 20 | 0.68; 2.8 |
+| Refused, % | | 0.003 | 0 | 2.0 | 0.001 |
+| Changes of leader, in the whole run | | 17 or more | 2 | 27 | 6 |
+| Logs had answered: half; 90%; the last, mean ms | 5 | 49; 71; 111 | 51; 69; 107 | 64; 115; 224 | 76; 117; 174 |
+| Typical ms: to the leader and back; in it; the commit | 2; 0; 2.6 | | 13; 20; 19 | | 19; 20; 26 |
+| Cores: computing; kernel; disk; withheld; idle, % | | 3 withheld, 33 idle | 31; 28; 1; 4; 36 | 6 withheld, 33 idle | 35; 30; 1; 3; 31 |
+| The most withheld from one machine, % | | 11 | 14 | **55** | 15 |
+| The tail, %: no free core on the leader's machine | | | 26 | | 41 |
+| A full loop | | | 36 | | 44 |
+| Waiting for followers or gateways | | | 31 | | 15 |
+| A slower machine | | | 6 | | 0 |
+
+One machine was far slower in 0.7.0's run at 4 million, so that pair favours the new code. An earlier run of 0.7.0, with eight logs, saved 87% and went from 1.1 s to 16.
+In the new code's run, three queries timed out and 38 streams broke in the last seconds, while the largest partition's home could not keep up with its rounds. I did not trace that.
+
+### What those machines showed of the new controls
+
+The first form of spreading by what waits did far worse than 0.7.0, and only separate machines showed it.
+
+| Form | Load | What happened |
+|---|---|---|
+| A queue gives logs for eight times the load | The import that seeds the history | 16 logs, and the import took 54 s in place of 11 |
+| The same | 3 million | 15 logs. The last log's mean was 198 ms, and the senders were 20 s behind. |
+| Three times the load, and no import's queue | 3 million | 8 logs, and then 13, since a backlog that drains keeps its queue. Over 40 changes of leader, mostly for short waits for a core. |
+| The same | 4 million, cold | 74% saved |
+| **No more logs for a draining backlog, and only long waits count** | 3 million | The table above. It also has the cheap late events, so the gain is shared. |
+
+0.7.0 spreads during that import too. I first missed that, and compared a cold cluster with one that had met the load on eight logs (0.84 s). The later runs seed only 500,000 events.
