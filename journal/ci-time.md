@@ -80,3 +80,9 @@ The first table is a mixture of these samples and older guesses. The whole run w
 | Rarer garbage collections in the simulator | They take 2 to 4% of its time. | Too little |
 | New first seeds for the planted bugs whose search takes 100 to 180 s | | Any change to the simulator outdates them. |
 | The short overload tests beside the others | They take about a minute together. | They assert times, and would share the disk. |
+
+## The first whole run with the new stages
+
+It took 1,801 s, while other work kept the load at 70 to 120 for most of that time: 106 s to set up, 1,605 s for the main tests and 80 s for the last stage.
+One planted bug's first seed was outdated by the new rules for leaders, and its search ran into the limit of 900 s. Of the seeds 60 to 90, eight show it, and the test now begins with 69.
+`tests/durations.txt` has that run's times, multiplied by 0.6 to allow for the load.

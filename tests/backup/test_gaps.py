@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import json
 
+import pytest
+
 from kestrel.cluster.journal_lag import AskJournalLag
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query
@@ -108,7 +110,7 @@ async def test_a_loss_from_before_the_upgrade_does_not_mark_the_minutes_of_the_u
 
 
 @contextlib.asynccontextmanager
-async def undone_by_snapshots(cluster):
+async def undone_by_snapshots(cluster, stopped_s=0):
     """The block's work and an invoice are then only in the journal. The leader notices, and the operator confirms."""
     cluster.stop_all()
     images, items = acts.snapshot(cluster), dict(cluster.store.items)
@@ -122,17 +124,22 @@ async def undone_by_snapshots(cluster):
     cluster.store.items = items
     for name, image in images.items():
         cluster.disks[name].images[0] = image
+    await asyncio.sleep(stopped_s)
+    cluster.trusted_ms = 0  # Nobody vouches for the clocks until the return is found.
     cluster.start_all()
+    await until(lambda: 0 in cluster.node.partitions and cluster.timeline.went_back_at)
+    cluster.trusted_ms = cluster.true_ms()
     await cluster.await_leader()
     assert await cluster.ask(AskJournalLag(0, 0.0)) == []
     assert await acts.invoice_ids(cluster) == {sent["id"]}
     await acts.confirm(cluster)
 
 
+@pytest.mark.parametrize("stopped_s", [0, 700])
 @simulated
-async def test_billed_events_are_not_refunded_after_a_return_to_snapshots(site):
-    """Bug 2226."""
-    async with undone_by_snapshots(cluster := await with_history(site, archive=True)):
+async def test_billed_events_are_not_refunded_after_a_return_to_snapshots(site, stopped_s):
+    """Bugs 2226 and 2472."""
+    async with undone_by_snapshots(cluster := await with_history(site, archive=True), stopped_s):
         await acts.send(cluster, later := clicks("later", 400, LONG_AGO[0]))
     assert (await acts.invoice(cluster, LATELY))["total"] == "0.00"
     await acts.send(cluster, later + clicks("late", 3, LONG_AGO[0]))

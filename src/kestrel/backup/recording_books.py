@@ -117,7 +117,7 @@ class BookRecorder(Recorder):
         key = f"journal at {max(later.values())}"
         await holds.place(node.view, partition.number, key, _WENT_BACK)
         if timeline.level >= 8:
-            await partition.propose(WentBack())
+            await partition.propose(WentBack(partition.present()))
         if problems := " ".join(shortcomings([await take_back(node, partition, own, later)])):
             await holds.place(node.view, partition.number, f"{key}, in part", problems.rstrip("."))
 

@@ -72,6 +72,11 @@ DEFECT_S = 120.0
 REVIEW_EVERY_S = 2.0
 
 
+def _present(leader: Leader, now: Now) -> int:
+    latest = leader.clocks(now).latest  # It has no bound until a follower's clock has been read.
+    return latest if latest < END_OF_TIME * MINUTE_MS else now.wall_ms
+
+
 class Shard(ABC):
     def __init__(self, node: Host, route: Route) -> None:
         self.node = node
@@ -248,6 +253,10 @@ class Shard(ABC):
         """The log time that an entry would get now."""
         return self._leader().stamp(self.node.now())
 
+    def present(self) -> int:
+        """The latest that the time can be. After a long pause, log time is still behind it."""
+        return _present(self._leader(), self.node.now())
+
     async def until(self, condition: Callable[[], bool]) -> None:
         """The condition is tried whenever entries have been applied. Raises `NotLeader` if the leadership ends."""
         while not condition():
@@ -383,8 +392,7 @@ class Shard(ABC):
             return level_record(timeline, self.node.view.level)
         if timeline.level < 8 or timeline.noted_loss >= self.lost_until or is_stripe(self.number):
             return None
-        latest = leader.clocks(now).latest // MINUTE_MS  # It has no bound until a follower's clock has been read.
-        return LossNoted(self.lost_until, latest if latest < END_OF_TIME else now.wall_ms // MINUTE_MS)
+        return LossNoted(self.lost_until, _present(leader, now) // MINUTE_MS)
 
     def _serve(self, leader: Leader, now: Now) -> None:
         term = self.replica.route.term

@@ -164,7 +164,7 @@ class Prefix(Struct):
     noted_loss: Annotated[int, levels.Since(8)] = 0
     """`gaps` allows for the accepted losses of the positions up to this one."""
     went_back_at: Annotated[int, levels.Since(8)] = 0
-    """The log time at which a return to snapshots was last found. Such a return skips no positions."""
+    """The time at which a return to snapshots was last found. Such a return skips no positions."""
 
     @property
     def table(self) -> FileTable:

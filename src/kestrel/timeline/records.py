@@ -51,6 +51,9 @@ class LossNoted(_Record, frozen=True):
 class WentBack(_Record, frozen=True):
     """The bucket's journal has shown that this log went back to a snapshot."""
 
+    present: int = 0
+    """The latest that the time can be, by the replicas' clocks. Log time may still be the snapshot's."""
+
 
 @levels.since(8)
 class GapsClosed(_Record, frozen=True):

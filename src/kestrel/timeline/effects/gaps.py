@@ -24,7 +24,7 @@ def note_loss(timeline: Prefix, record: records.LossNoted) -> bool:
 
 
 def note_return(timeline: Prefix, record: records.WentBack) -> bool:
-    timeline.went_back_at = timeline.time
+    timeline.went_back_at = max(timeline.time, record.present)
     return True
 
 
