@@ -119,3 +119,29 @@ The first form of spreading by what waits did far worse than 0.7.0, and only sep
 | **No more logs for a draining backlog, and only long waits count** | 3 million | The table above. It also has the cheap late events, so the gain is shared. |
 
 0.7.0 spreads during that import too. I first missed that, and compared a cold cluster with one that had met the load on eight logs (0.84 s). The later runs seed only 500,000 events.
+
+### The other loads
+
+| Load | 0.7.0 | Now |
+|---|---|---|
+| 4 million, Zipf, cold: saved | 79%, with 80 changes of leader. All six partitions were spread within 60 s. | 74%, with 11. **That took 140 s,** since a rise makes the next ones wait. |
+| 2.5 million on one campaign, on top of a million: until it is fresh | Not in 50 s | Not in 50 s |
+| The same: other partitions' worst 10 s | 4.1 s | 1.1 s |
+| The same: logs | 5 after 18 s, and 15 after 47 s | 6 after 15 s, and 19 after 78 s |
+| One of six machines frozen, at the standard load: the worst second | 10.8, 10.8, 4.3, 10.9 s | 10.7, 10.8, 10.7, 5.4 s |
+| The same: the second after that | 2.6, 2.5, 2.3, 3.2 s | 2.3, 2.9, 3.6, 2.2 s |
+| The same: from 10 s on | 0.64, 0.52, 0.31, 0.87 s | 0.45, 0.51, 1.34, 0.26 s |
+
+The first two loads had not settled before the check, and have no score. In the frozen runs every count was right. Those ran as four clusters at once, which then swapped versions.
+
+## The history check
+
+A model that wrote none of the code attacked the late events, the shared receipts and the reused log files on real nodes, and found no wrong count. The simulator passed the seeds 30000 to 31999.
+**The history check with floods, slow machines and surges fails, on its limits of time.** No check of durability, counts, versions or receipts failed in any run.
+
+| Seed | Setting | Now | 0.7.0 |
+|---|---|---|---|
+| 90418 | Four nodes on 12 cores; surges of 1.5 million spread them by the default rule; slow machines, kills and floods of reads | 547 violations of `quick refusals`, in floods of reads. Once, requests failed 18 s after a flood. | Stopped before its verdict. Its two floods left 0 and 1 reads unanswered, where these left 48 and 76. |
+| 90419 | Four nodes on 6 cores, with 24 logs; slow machines and floods of events | Requests failed 42 s after a flood, and one advertiser had no fresh answer for 30 s. | Requests failed 27 s after a flood. |
+
+That is [bug 113](bugs/bug-113-late-refusals.md) on spread partitions. 0.7.0 has it too, but looked better in both pairs, and one run each can't say whether that is chance.
