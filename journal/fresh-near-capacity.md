@@ -124,10 +124,10 @@ The first form of spreading by what waits did far worse than 0.7.0, and only sep
 
 | Load | 0.7.0 | Now |
 |---|---|---|
-| 4 million, Zipf, cold: saved | 79%, with 80 changes of leader. All six partitions were spread within 60 s. | 74%, with 11. **That took 140 s,** since a rise makes the next ones wait. |
+| 4 million, Zipf, cold: saved | 79%, with 80 changes of leader. All six partitions were spread within 62 s. | 74%, with 11. **That took 145 s,** since a rise makes the next ones wait. |
 | 2.5 million on one campaign, on top of a million: until it is fresh | Not in 50 s | Not in 50 s |
 | The same: other partitions' worst 10 s | 4.1 s | 1.1 s |
-| The same: logs | 5 after 18 s, and 15 after 47 s | 6 after 15 s, and 19 after 78 s |
+| The same: logs | 5 after 3 s, which it had decided before the step, and 15 after 32 s | 6 after 15 s, and 19 after 78 s |
 | One of six machines frozen, at the standard load: the worst second | 10.8, 10.8, 4.3, 10.9 s | 10.7, 10.8, 10.7, 5.4 s |
 | The same: the second after that | 2.6, 2.5, 2.3, 3.2 s | 2.3, 2.9, 3.6, 2.2 s |
 | The same: from 10 s on | 0.64, 0.52, 0.31, 0.87 s | 0.45, 0.51, 1.34, 0.26 s |

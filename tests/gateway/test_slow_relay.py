@@ -27,6 +27,16 @@ if "node" in sys.orig_argv:
         return real(*arguments)
     _ClientEnd.write = write
 """
+CROWDED = """
+import sys
+if "node" in sys.orig_argv:
+    from kestrel.http.arrivals import Arrivals
+    def serve(self, real=Arrivals._serve_open):
+        self._take_overdue(self._writes, 1, 1, refusing=True)
+        return real(self)
+    Arrivals._serve_open = serve
+"""
+"""As if the loop's slices of time had not sufficed for the overdue writes (bug 2473)."""
 
 
 def test_messages_that_waited_in_the_relay_are_not_called_fresh(start_cluster, tmp_path):
@@ -105,19 +115,22 @@ def test_a_price_that_waited_for_a_paused_node_does_not_undo_its_correction(star
 
 
 @pytest.mark.parametrize(
-    ("kind", "pause_s", "size", "leaves"),
+    ("kind", "pause_s", "size", "leaves", "is_crowded"),
     [
-        ("serving", 1.2, 0, True),
-        ("serving", 2.4, 0, False),
-        ("node", 1.2, 60_000, True),
-        ("node", 2.4, 60_000, False),
+        ("serving", 1.2, 0, True, False),
+        ("serving", 2.4, 0, False, False),
+        ("serving", 2.4, 0, False, True),
+        ("node", 1.2, 60_000, True, False),
+        ("node", 2.4, 60_000, False, False),
+        ("node", 2.4, 0, False, True),
     ],
 )
 def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
-    start_cluster, tmp_path, kind, pause_s, size, leaves
+    start_cluster, tmp_path, kind, pause_s, size, leaves, is_crowded
 ):
     cluster = start_cluster("--partitions", "1")
-    context, token, minute = secure(cluster, tmp_path), cluster.admin_token, now_ms() // 60_000 * 60_000
+    context = secure(cluster, tmp_path, with_startup_code(tmp_path, CROWDED * is_crowded))
+    token, minute = cluster.admin_token, now_ms() // 60_000 * 60_000
     poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=token)
 
     def price(cpc, size=0):
