@@ -1,6 +1,7 @@
 """An event that `offer` has taken is delivered, whatever happened to earlier calls or to the process."""
 
 import gc
+import math
 import os
 import sys
 from itertools import count
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 
 from kestrel.client import AsyncClient
+from kestrel.client.backlog import Backlog
 from kestrel.client.delivery import encode_event
 from kestrel.errors import Invalid, KestrelError
 from tests.client.fake_gateway import FakeGateway, event
@@ -47,6 +49,19 @@ async def test_an_interrupted_offer_harms_no_other_event(tmp_path, on_disk, batc
             assert "e1" in gateway.written, step
             assert (sender.stats.waiting, sender.stats.rejected, [*tmp_path.rglob("*.events")]) == (0, 0, []), step
     assert step > 10
+
+
+def test_a_flush_waits_for_an_event_that_was_stored_just_before_an_interruption():
+    """Bug 2474. Otherwise `close` could report it as undelivered while it is being sent."""
+
+    class Interrupted(Backlog):
+        def _store(self, batch, event):
+            super()._store(batch, event)
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        (backlog := Interrupted(1)).add(b"{}")
+    assert backlog.has_before(math.inf, frozenset()) and backlog.close() == [b"{}"]
 
 
 async def test_a_forked_childs_event_is_not_taken(monkeypatch):

@@ -4,6 +4,8 @@ import asyncio
 import json
 import socket
 import time
+from types import SimpleNamespace
+from unittest.mock import patch
 from urllib.parse import urlsplit
 
 import pytest
@@ -12,6 +14,7 @@ from kestrel.client import Access, Client
 from kestrel.client.transport import Transport
 from kestrel.errors import Outdated, Unavailable
 from kestrel.http.preconditions import STALLED_S, Precondition, Stalls
+from kestrel.http.server import Server
 from tests.cluster import wait_until
 
 RATES = "/v1/advertisers/acme/rates"
@@ -112,6 +115,19 @@ def test_a_half_closed_connection_still_writes(cluster):
         return status_of(connection) == 200
 
     wait_until(write)
+
+
+def test_an_overdue_new_connections_write_is_parsed_after_a_stall_unless_it_has_events():
+    """Bug 2473."""
+    clock, opened, refused = Clock(), [], []
+    server = SimpleNamespace(stalls=clock.stalls, _is_crowded=bool, _open=lambda _, first, **__: opened.append(first))
+    server.listener = SimpleNamespace(refuse=lambda *_, **__: refused.append(True))
+    with socket.socket() as client, patch("kestrel.http.server.waited_s", lambda _: 2.5):
+        Server._take_queued(server, client, b"POST /v1/epochs ", True)
+        clock.now += 2.5
+        for first in b"POST /v1/events ", b"POST /v1/settings ":
+            Server._take_queued(server, client, first, True)
+    assert (opened, len(refused)) == ([b"POST /v1/settings "], 2)
 
 
 def test_a_write_without_a_version_is_refused_after_a_stall(cluster, client, staged):

@@ -132,9 +132,9 @@ class Backlog:
         return []
 
     def has_before(self, moment: float, ignored: Set[Batch]) -> bool:
-        """Whether any event taken by then may still be here."""
+        """Whether any event taken by then may still be here. An interrupted `add` can leave one uncounted."""
         batches = chain(self._waiting, self._taken, [self._filling] if self._filling else [])
-        return any(batch.since <= moment and batch.count and batch not in ignored for batch in batches)
+        return any(each.since <= moment and (each.count or each.events) and each not in ignored for each in batches)
 
     def put_back(self, batch: Batch) -> None:
         self._taken.remove(batch)

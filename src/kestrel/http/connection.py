@@ -33,7 +33,7 @@ from kestrel.http.head import (
     without_upgrade,
 )
 from kestrel.http.messages import BadRequest, Request, Response, TooSlow
-from kestrel.http.preconditions import NO_DELAY, STALLED_S, Delay
+from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.responder import OPEN, Input, Phase, Responder
 from kestrel.http.shared import Mover, Shared
 from kestrel.http.sockets import Poller, address_of, unread_bytes
@@ -379,17 +379,10 @@ class Connection(Input):
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
-            self._refusing = refusing and not self._is_stalled_write(data)
+            self._refusing = refusing and not self._server.stalls.have_held_write(data, self.waited_s(), self.delay)
             self.queued_s = time.monotonic() - self.read_at
             self._parse(data)
             self._refusing = False
-
-    def _is_stalled_write(self, data: bytes) -> bool:
-        """It must get the 503 of its `Precondition`, which warns that it could undo a later write."""
-        if data.startswith((b"GET ", b"POST /v1/events")):
-            return False
-        stalls = self._server.stalls
-        return self.delay.stalled_s >= STALLED_S or stalls.woke_at() > stalls.clock() - self.waited_s()
 
     def _parse(self, data: bytes) -> None:
         self._opening = data if self._started_at is None else b""

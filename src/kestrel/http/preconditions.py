@@ -68,6 +68,12 @@ class Stalls:
         self.total_s()
         return self._woke_at
 
+    def have_held_write(self, request: bytes, waited_s: float, delay: Delay = NO_DELAY) -> bool:
+        """Even in a crowd it must then get its `Precondition`'s 503, which warns that it could undo a later one."""
+        if request.startswith((b"GET ", b"POST /v1/events")):
+            return False
+        return delay.stalled_s >= STALLED_S or self.woke_at() > self.clock() - waited_s
+
     def date(self, waited_s: float, is_exact: bool) -> tuple[float, float]:
         """When a request that begins now arrived, and `total_s` at that time."""
         total_s, (start, end), arrived = self.total_s(), self._recent[-1], self.clock() - waited_s

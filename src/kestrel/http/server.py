@@ -183,6 +183,7 @@ class Server(Shared):
         return self.mover is not None and self.mover.belongs_elsewhere(first)
 
     def _take_queued(self, client: socket.socket, first: bytes, refusing: bool) -> None:
+        refusing = refusing and not self.stalls.have_held_write(first, waited_s(client))
         if refusing or (self._is_crowded() and has_hung_up(client) and waited_s(client) > REFUSE_AFTER_S):
             self.listener.refuse(client, "crowd", is_quiet=True)
         else:
