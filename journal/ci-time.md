@@ -86,3 +86,5 @@ The first table is a mixture of these samples and older guesses. The whole run w
 It took 1,801 s, while other work kept the load at 70 to 120 for most of that time: 106 s to set up, 1,605 s for the main tests and 80 s for the last stage.
 One planted bug's first seed was outdated by the new rules for leaders, and its search ran into the limit of 900 s. Of the seeds 60 to 90, eight show it, and the test now begins with 69.
 `tests/durations.txt` has that run's times, multiplied by 0.6 to allow for the load.
+
+On a quiet machine the next run took 1,291 s: 89 s to set up, 1,135 s for the main tests and 57 s for the last stage. That is still 91 s over the aim of 20 minutes.

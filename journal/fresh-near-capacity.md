@@ -49,6 +49,23 @@ The first rows are from six nodes on 18 cores of family 26, at 750,000 events/s 
 4. **A stream that lacks a spread partition's last round doesn't wait long for the next.** On busy loops a round took 217 ms, and streams waited 150 ms only to miss its end. On a virtual clock, the longest delay after a round fell from 205 ms to 155.
    On real nodes that switched every 3 s, the change in freshness was +1 ± 5%, so **no gain shows.** A round that is overdue also begins without its rest of 13 ms.
 
+### All of them together, on 32 cores
+
+The versions ran in turn on family 25, and every count was right. The new code still had the [reuse of log files](reused-log-files.md), which was then taken out.
+
+| Load | | 0.7.0 | Now |
+|---|---|---|---|
+| 1.6 million, half in one advertiser | Freshness p99, s | 5.8, 1.2, 13.6 | 0.73, 2.5, 2.4 |
+| | Saved, % | 92, 99.6, 84 | 99.9, 97.6, 97.6 |
+| | Refused, % | 0.8, 0.3, 1.4 | 0, 0, 0 |
+| | Changes of leader | 4, 0, 7 | 0, 0, 0 |
+| | Withheld, CPU-seconds | 44, 11, 128 | 10, 2, 5 |
+| The same, with changes 1 and 2 alone | Freshness p99, s | 3.7, 0.63, 1.9 | 3.3, 4.9, 1.8 |
+| Two slow nodes of twelve | Freshness p99, s | 3.2, 1.4, 1.3 | 1.8, 1.8, 3.7 |
+
+The host withheld much more from 0.7.0's two bad runs, so **these runs don't show that freshness improved.** They do show that refusals and handovers have gone.
+With slow nodes there is no gain. A slowed node's leaders left in about 0.8 s, and once in 6.3 s, while the disk stalled for 74 to 232 ms.
+
 ### Why not hold, and why no measured base
 
 The plan was to hold a part in the gateway for 0.5 s, and to judge credit against a measured base. Neither was built.
@@ -145,3 +162,16 @@ A model that wrote none of the code attacked the late events, the shared receipt
 | 90419 | Four nodes on 6 cores, with 24 logs; slow machines and floods of events | Requests failed 42 s after a flood, and one advertiser had no fresh answer for 30 s. | Requests failed 27 s after a flood. |
 
 That is [bug 113](bugs/bug-113-late-refusals.md) on spread partitions. 0.7.0 has it too, but looked better in both pairs, and one run each can't say whether that is chance.
+
+## What stands in the way
+
+| Obstacle | The measurement |
+|---|---|
+| On 32 cores, the shared disk | The commit's slowest 1% is 231 to 420 ms, and each bad stretch of the quietest run had a sync of 90 ms or more. |
+| A leader's loop, and its wait for a core | A log's leader is 55 to 80% busy at 250,000 to 330,000 events/s. At 4 million, a full loop or no free core explains 85% of the tail. The machines' network tunnels take about 0.9 of their four cores. |
+| A spread partition's rounds are serial | One takes 217 ms on busy loops, which is nearly half of the target. |
+| More logs come slowly | A change of their number takes 5 to 25 s under load, and the Zipf load waits 145 s for all of its own. |
+
+The controls have 227 constants, against a target of 165.
+
+**Not measured for this code:** the standard load, the capacity, the slack under a delay, five times the capacity, and the recovery from a stall.
