@@ -3,7 +3,7 @@
 **Problem.** 0.7.0 was 2 to 2.5 s behind at 1.6 million events/s on 32 cores, with half of them idle. 24 machines were never fresh at 4 million.
 A sender has one request in flight and one due every 250 ms. So a load is carried only while *requests for each batch × response time* stays under 250 ms, and the controls of load added to both.
 
-**Result.** The controls no longer turn a small backlog into a collapse. **Both targets of 0.5 s are still missed.** The last section says what stands in the way.
+**Result.** Near capacity the controls refuse fewer events and move fewer leaders, and more is saved of one large advertiser's load. No gain in freshness is shown. **Both targets of 0.5 s are still missed.** The last section says what stands in the way.
 The other parts of this work are [one decider for leaders](one-decider-for-leaders.md), [cheap late events](cheap-late-events.md) and [reused log files](reused-log-files.md), which lost.
 
 ## The instruments
@@ -122,6 +122,24 @@ Those two runs have no score: the generator that waits for the replay had not fi
 
 One machine was far slower in 0.7.0's run at 4 million, so that pair favours the new code. An earlier run of 0.7.0, with eight logs, saved 87% and went from 1.1 s to 16.
 In the new code's run, three queries timed out and 38 streams broke in the last seconds, while the largest partition's home could not keep up with its rounds. I did not trace that.
+
+### The same loads again
+
+These ran in turn, in the order of the rows, with half of the events in one advertiser. At 4 million, a run without a score had not settled before the check.
+
+| Load | Code | Saved, % | Refused, % | Freshness p99, s | Counts | Replay, million events/s |
+|---|---|---|---|---|---|---|
+| 3 million, cold | 0.7.0 | | | 0.50 | | |
+| | Now | | | 0.36 to 1.1 by 10 s | No score: the replay began too late to switch | |
+| Again | 0.7.0 | 99.6 | 0.0002 | 0.98 | Right | 17.7 |
+| | Now | 100 | 0.0001 | 1.20, and 7.2 in the largest's worst 10 s | Right | 16.5 |
+| 4 million, on nine logs | 0.7.0 | 90 | 1.6 | 0.5 to 1.2 for 40 s, and then 16 | No score | 7.3 |
+| | Now | 95 | 0.07 | 6.5, and typically 1.0 | Right | 9.1 |
+| 4 million, cold | Now | 93 | 0.6 | 15 to 57 by 10 s | No score | 4.9 |
+| | 0.7.0 | 76 | 0.4 | 9 to 66 by 10 s | No score | 6.6 |
+
+So **at 3 million the new code is no fresher,** and was worse in two pairs of three. At 4 million it saved more in all three pairs, and neither version is fresh.
+In two earlier pairs its replay had half of 0.7.0's rate: 5.2 against 10.6 and 12.3 against 25.5 million events/s. These pairs don't repeat that, and I did not trace it.
 
 ### What those machines showed of the new controls
 
