@@ -19,6 +19,7 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 from msgspec import Struct
 
+from kestrel.http import broadcast
 from kestrel.http.responder import Responder
 from kestrel.http.sockets import Socket, SocketBatch
 from kestrel.limits import MIB
@@ -82,6 +83,15 @@ class _Impaired:
 
         return delayed
 
+    def one_by_one(self, send_each: Callable[..., list[int]]) -> Callable[..., list[int]]:
+        """A broadcast writes straight to the sockets, so it would overtake what is held."""
+
+        def unless_delayed(feeds: list[object], *rest: Any) -> list[int]:
+            is_delayed = (self._suffers and (self._now.delay_s or self._now.loss)) or any(self._held.values())
+            return [*range(len(feeds))] if is_delayed else send_each(feeds, *rest)
+
+        return unless_delayed
+
     def cutting(self, write: Callable[..., None]) -> Callable[..., None]:
         @wraps(write)
         def unless_cut(connection: Connection, *arguments: Any) -> None:
@@ -140,6 +150,7 @@ def install() -> None:
         (Connection, "write", impaired.cutting),
         (Socket, "write", impaired.delaying),
         (Socket, "write_pieces", _joining),
+        (broadcast, "send_each", impaired.one_by_one),
         (SocketBatch, "_write", impaired.delaying),
         (Responder, "_linger", impaired.delaying),
         (os, "pwritev", impaired.counting),
